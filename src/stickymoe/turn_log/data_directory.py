@@ -9,6 +9,7 @@ from xxhash import xxh3_128
 LOG_FILE_NAME = "turn-log.sqlite"
 CORRUPT_FILE_NAME = "turn-log.corrupt"
 COPY_FILE_NAME = "turn-log.copy"
+QUARANTINED_COPY_FILE_NAME = "turn-log.quarantined-copy"
 # These are followed by a number.
 QUARANTINED_FILE_PREFIX = "turn-log.quarantined-"
 ORIGINAL_FILE_PREFIX = "turn-log.original-"

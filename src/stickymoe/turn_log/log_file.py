@@ -3,9 +3,10 @@
 import logging
 import math
 import shutil
+import time
 from collections import Counter
 from collections.abc import Callable, Container, Generator, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from stickymoe.errors import UnavailableError
@@ -18,6 +19,7 @@ from stickymoe.turn_log.data_directory import (
     FILE_SUFFIXES,
     LOG_FILE_NAME,
     ORIGINAL_FILE_PREFIX,
+    QUARANTINED_COPY_FILE_NAME,
     QUARANTINED_FILE_PREFIX,
     UNREADABLE_FILE_PREFIX,
     compute_database_digest,
@@ -42,6 +44,15 @@ logger = logging.getLogger(__name__)
 
 ANY_IDENTITY = LogIdentity()
 _MAX_FILE_BYTES_PER_USED_BYTE = 3
+_NO_IDENTITY_CAUSE = "no page identifies it as a turn log"
+
+
+def _check_copy_space(path: Path, used_bytes: float) -> None:
+    paths = [Path(f"{path}{suffix}") for suffix in FILE_SUFFIXES]
+    file_bytes = sum(item.stat().st_size for item in paths if item.exists())
+    required_bytes = min(file_bytes, _MAX_FILE_BYTES_PER_USED_BYTE * used_bytes)
+    if file_bytes and shutil.disk_usage(path.parent).free < required_bytes:
+        raise UnavailableError(f"a copy of {path} needs {required_bytes} free bytes")
 
 
 class LogFile:
@@ -61,6 +72,8 @@ class LogFile:
         self._create_initial_map = create_initial_map
         self._has_unsynced_rename = False
         self._quarantined_stores: dict[str, SqliteStore] = {}
+        self._damaged_names: set[str] = set()  # Of the quarantined files that need a salvage.
+        self._salvages: dict[str, Generator[None, None, None]] = {}  # At most one.
 
     def open_store(self) -> SqliteStore:
         """Raises UnavailableError if the disk fails, and UsageError for a foreign file."""
@@ -80,8 +93,9 @@ class LogFile:
             identity = read_identity(self.path) if self.path.is_file() else None
         return identity is not None and identity.format_version < FORMAT_VERSION
 
-    def report_damage(self, reason: str) -> None:
-        logger.error("turn log is corrupt", extra={"path": str(self.path), "reason": reason})
+    def report_damage(self, reason: str, name: str = LOG_FILE_NAME) -> None:
+        fields = {"path": str(self._directory / name), "reason": reason}
+        logger.error("turn log is corrupt", extra=fields)
 
     def rename_corrupt_file(self) -> None:
         """Move the closed file aside. The next `open_store` salvages its intact dialogues."""
@@ -109,7 +123,7 @@ class LogFile:
         # Format 1 may have its identity only in the WAL, which `rename_database` renames first.
         renamed_wal_path = Path(f"{get_next_path(self._directory, ORIGINAL_FILE_PREFIX)}-wal")
         if identity is None and not renamed_wal_path.exists():
-            self._keep_unreadable_file(self._corrupt_path, "no page identifies it as a turn log")
+            self._keep_unreadable_file(self._corrupt_path, _NO_IDENTITY_CAUSE)
         elif identity is None or identity.format_version < FORMAT_VERSION:
             path = rename_database(self._corrupt_path, ORIGINAL_FILE_PREFIX)
             logger.info("turn log of an earlier format is kept", extra={"path": str(path)})
@@ -138,6 +152,7 @@ class LogFile:
         store.reset_wal()
         store.close()
         path = get_next_path(self._directory, QUARANTINED_FILE_PREFIX)
+        self._damaged_names.discard(path.name)  # An operator may have moved its predecessor away.
         self._has_unsynced_rename = True
         self.path.replace(path)
         self._sync_rename()
@@ -145,9 +160,18 @@ class LogFile:
 
     def open_quarantined(self, name: str) -> SqliteStore:
         """The store stays open. The caller commits its writes, or rolls them back."""
-        if name not in self._quarantined_stores:
-            if name not in self.list_quarantined():
-                raise UnavailableError(f"{self._directory / name} does not exist")
+        self._verify_quarantined(name)
+        if name in self._damaged_names:
+            raise UnavailableError(f"{self._directory / name} is corrupt; retry after its salvage")
+        return self._quarantined_stores[name]
+
+    def _verify_quarantined(self, name: str) -> None:
+        """Open the file, or mark it as damaged. As in `open_store`, an error must be repeated."""
+        if name in self._quarantined_stores:
+            return
+        if name not in self.list_quarantined():
+            raise UnavailableError(f"{self._directory / name} does not exist")
+        for is_repeated in (False, True) if name not in self._damaged_names else ():
             try:
                 with translate_errors(), ExitStack() as cleanup:
                     store = cleanup.enter_context(closing(SqliteStore(self._directory / name)))
@@ -155,18 +179,71 @@ class LogFile:
                     store.verify_small_log()
                     cleanup.pop_all()
             except CorruptLogError as error:
-                self._keep_unreadable_file(self._directory / name, f"it is corrupt ({error})")
-                raise UnavailableError(f"{self._directory / name} is corrupt") from error
-            self._quarantined_stores[name] = store
-        return self._quarantined_stores[name]
+                if is_repeated:
+                    self.mark_quarantined_damaged(name, str(error))
+            else:
+                self._quarantined_stores[name] = store
+                return
+
+    def mark_quarantined_damaged(self, name: str, reason: str) -> None:
+        """Close the file until `salvage_quarantined` has replaced it."""
+        self.report_damage(reason, name)
+        self._damaged_names.add(name)
+        if name in self._quarantined_stores:
+            self._quarantined_stores.pop(name).close()
+
+    def salvage_quarantined(self, name: str, duration_s: float = math.inf) -> bool:
+        """If the file is damaged, salvage it for `duration_s`. Returns whether work remains."""
+        self._verify_quarantined(name)
+        if name not in self._damaged_names:
+            return False
+        steps = self._salvages.pop(name, None) or self._replace_quarantined(self._directory / name)
+        self._cancel_salvages()
+        end_s = time.monotonic() + duration_s
+        for _ in steps:
+            if time.monotonic() >= end_s:
+                self._salvages[name] = steps
+                return True
+        self._damaged_names.remove(name)
+        return False
+
+    def _replace_quarantined(self, path: Path) -> Generator[None, None, None]:
+        """The WAL has only erasures, so a crash between its deletion and the rename is safe."""
+        copy_path = self._directory / QUARANTINED_COPY_FILE_NAME
+        with translate_errors():
+            if (identity := read_identity(path)) is None:
+                self._keep_unreadable_file(path, _NO_IDENTITY_CAUSE)
+                return
+            check_identity(path, identity, self._identity)
+            head_counts = Counter[bool | None]()
+            with self._open_empty_store(copy_path, path) as copy, open_pages(path) as pages:
+                for is_intact in copy_intact_records(pages, copy):
+                    head_counts[is_intact] += 1
+                    yield
+                copy.commit_metadata(copy.metadata.mark_salvaged())
+                copy.reset_wal()
+                copy.close()
+                self._keep_unverified_file(path, head_counts)
+                Path(f"{path}-wal").unlink(missing_ok=True)
+                sync_directory(self._directory)
+                copy_path.replace(path)
+                self._has_unsynced_rename = True
+                self._sync_rename()
+
+    def _cancel_salvages(self) -> None:
+        while self._salvages:
+            self._salvages.popitem()[1].close()
 
     def delete_quarantined(self, name: str) -> None:
+        self._cancel_salvages()
+        self._damaged_names.discard(name)
         if name in self._quarantined_stores:
             self._quarantined_stores.pop(name).close()
         if name in self.list_quarantined():
             delete_database(self._directory / name)
 
     def close_quarantined(self) -> None:
+        self._cancel_salvages()
         while self._quarantined_stores:
             self._quarantined_stores.popitem()[1].close()
 
@@ -177,26 +254,27 @@ class LogFile:
                 delete_database(path)
         return self.list_files(ORIGINAL_FILE_PREFIX)
 
-    def check_free_space(self, used_bytes: float = math.inf) -> None:
+    def check_free_space(self) -> None:
         """Raise UnavailableError if a second file, with its WAL, would fill the disk."""
-        with suppress(FileNotFoundError):
-            sizes = [Path(f"{self.path}{suffix}").stat().st_size for suffix in FILE_SUFFIXES]
-            required_bytes = min(sum(sizes), _MAX_FILE_BYTES_PER_USED_BYTE * used_bytes)
-            if shutil.disk_usage(self.path).free < required_bytes:
-                raise UnavailableError(f"a copy of {self.path} needs {required_bytes} free bytes")
+        _check_copy_space(self.path, math.inf)
+
+    def open_copy(self, used_bytes: float = math.inf) -> AbstractContextManager[SqliteStore]:
+        """Yield an empty store, whose file is deleted unless it has been renamed."""
+        return self._open_empty_store(self._copy_path, self.path, used_bytes)
 
     @contextmanager
-    def open_copy(self, used_bytes: float = math.inf) -> Iterator[SqliteStore]:
-        """Yield an empty store, whose file is deleted unless it has been renamed."""
-        self.check_free_space(used_bytes)
-        delete_database(self._copy_path)
+    def _open_empty_store(
+        self, copy_path: Path, source_path: Path, used_bytes: float = math.inf
+    ) -> Iterator[SqliteStore]:
+        _check_copy_space(source_path, used_bytes)
+        delete_database(copy_path)
         try:
-            with closing(SqliteStore(self._copy_path)) as copy:
-                self._copy_path.chmod(0o600)
+            with closing(SqliteStore(copy_path)) as copy:
+                copy_path.chmod(0o600)
                 copy.load_metadata(self._identity)
                 yield copy
         finally:
-            delete_database(self._copy_path)
+            delete_database(copy_path)
 
     def salvage_open_store(
         self, store: SqliteStore, copy: SqliteStore
@@ -246,8 +324,10 @@ class LogFile:
     def _open_verified_store(self) -> SqliteStore:
         self._sync_rename()
         self._directory.mkdir(parents=True, exist_ok=True)
-        if self._copy_path.exists():
-            delete_database(self._copy_path)
+        self._cancel_salvages()
+        for copy_path in (self._copy_path, self._directory / QUARANTINED_COPY_FILE_NAME):
+            if copy_path.exists():
+                delete_database(copy_path)
         with translate_errors(), ExitStack() as cleanup:
             self.classify_corrupt_file()
             store = cleanup.enter_context(closing(SqliteStore(self.path)))
@@ -273,6 +353,8 @@ class LogFile:
 
     def _accept_authority(self, store: SqliteStore) -> None:
         if acceptance_paths := list(self._directory.glob(get_acceptance_path(self.path, "*").name)):
+            for name in self.list_quarantined():
+                self.salvage_quarantined(name)
             for item in (store, *map(self.open_quarantined, self.list_quarantined())):
                 item.commit_identity(self._identity)
             for path in acceptance_paths:
@@ -295,8 +377,10 @@ class LogFile:
                 "or move that file away to copy its dialogues from the other replicas"
             ) from error
         sync_directory(self._directory)
+        self._keep_unverified_file(path, head_counts)
+        delete_database(path)
+        sync_directory(self._directory)
+
+    def _keep_unverified_file(self, path: Path, head_counts: Counter[bool | None]) -> None:
         if head_counts[False] > max(head_counts[True], 1):  # Media damage is local.
             self._keep_unreadable_file(path, f"{head_counts[False]} of its keys do not verify")
-        else:
-            delete_database(path)
-        sync_directory(self._directory)

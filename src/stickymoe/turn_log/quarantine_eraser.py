@@ -6,7 +6,7 @@ What remains may be the only copy of a turn. `stickymoe status` names its file.
 import asyncio
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from stickymoe.turn_log.core.quarantine import has_outlived_tombstones, is_redun
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Head
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap
+from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.data_directory import QUARANTINED_FILE_PREFIX
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -29,6 +30,7 @@ PASS_INTERVAL_S = 2.0
 KEYS_PER_PAGE = 32
 # The fraction of the storage thread's time.
 DUTY_CYCLE = 0.25
+SALVAGE_STEP_S = 0.02
 
 
 class QuarantineEraser:
@@ -51,11 +53,18 @@ class QuarantineEraser:
             async with contain_failure("erase quarantined keys"):
                 for name in self._list_files():
                     with suppress(UnavailableError):
+                        await self._salvage_damaged_file(name)
                         await self._erase_redundant_keys(name)
 
     def _list_files(self) -> list[str]:
         names = self._worker.get_statistics(0).kept_files
         return [name for name in names if name.startswith(QUARANTINED_FILE_PREFIX)]
+
+    async def _salvage_damaged_file(self, name: str) -> None:
+        """This needs no active replica, because a recovery cannot read a damaged file."""
+        run_step = partial(self._log_file.salvage_quarantined, name, SALVAGE_STEP_S)
+        while await self._worker.run_between_batches(run_step):
+            await asyncio.sleep(SALVAGE_STEP_S * (1 / DUTY_CYCLE - 1))
 
     async def _erase_redundant_keys(self, name: str) -> None:
         run_job, after_id = self._worker.run_job, 0
@@ -148,9 +157,11 @@ class QuarantineEraser:
         """Damage in a quarantined file must not count as damage in the log."""
         store = self._log_file.open_quarantined(name)
         try:
-            with translate_errors():
+            with translate_errors(), ExitStack() as cleanup:
+                cleanup.callback(store.roll_back)
                 yield store
-        except CorruptLogError as error:
+            if store.has_orphaned_entries:
+                raise CorruptLogError("it has damaged entries that no deletion can purge")
+        except (CorruptLogError, DamagedEntriesError) as error:
+            self._log_file.mark_quarantined_damaged(name, str(error))
             raise UnavailableError(f"{name} is corrupt: {error}") from error
-        finally:
-            store.roll_back()
