@@ -2,6 +2,7 @@
 
 Five sets of runs, in order. The latest table is the [fourth set's](#fourth-set-110-per-core-holds-with-default-settings-and-overload-keeps-its-good-turns),
 and the last section says [what stands in the way of 145](#what-stands-in-the-way-of-145).
+The [full-size run](172-nodes.md#wrong-guesses) later showed that windows as short as these overstate a load near saturation.
 
 ## The question
 
