@@ -89,7 +89,8 @@ The limit of a pass is the configured round trips plus a short first pass's arit
 bad turns were at the busiest *entry* sites, which had no steal: `edge-c3` was 9-16% good. It relays 4.8 times the mean, and kept as many dialogues as any site.
 
 **Correctness.** 329,380 histories with 1,560,488 turns were checked, and 78,720 turns recomputed (5%). None was lost, doubled or wrong, and no node exited.
-**The audit reported three violations:** requests that got `turn_conflict`. CONFLICTS
+**The audit reported three violations:** requests that got `turn_conflict`. They were [the generator's](bugs/interrupted-history-load.md): it forgot a saved request when a history load was
+interrupted. Each saved request is the scheduled one; the overwrite itself is inferred, and reproduced against a mock.
 
 **The topic shift** cost at most 1.7 points (57.4% before, then 55.7% and 56.1%), on a falling trend.
 
@@ -119,5 +120,5 @@ bad turns were at the busiest *entry* sites, which had no steal: `edge-c3` was 9
 2. **The trial's new build was slower than its control in the middle,** by 23 ms per pass. Mirrors at other sites and their 92 Mbit/s are the first suspect. They need
    an alternation with mirrors at siblings, in long windows.
 3. **Busy entry sites keep their share of the dialogues.** A correction is in [partners.md](partners.md), and is only simulated.
-4. **Our generators cost about 7 points:** the mean was 65%, and the best four saw 72-73%.
+4. **Our generators cost about 7 points:** the mean was 65%, and the best four saw 72-73%. [Particular paths stalled](load-generator.md), with no steal to show for it.
 5. **Messages over 2,048 tokens** cost 0.8-1.1 points at either load.

@@ -43,7 +43,7 @@ The map numbers *periods*. A tombstone names the period of its purge, and the ma
 | --- | --- |
 | An end user's list has a mark, "these ids are erased". | It holds only until the next expiry, like after a recovery. A quorum read of the map confirms that, since the reused id's shard may be one period ahead. Adding a reused id to the list again would race with the mark. |
 | KV caches rely on a watch, which finds no expired tombstone. | A node whose new map has expired its last known period drops all caches. |
-| A quarantined file may hold a deleted dialogue that no peer remembers. | Its keys are erased once its last period has expired. That also ends the operator's chance to recover them. |
+| A quarantined file may hold a deleted dialogue that no peer remembers. | Its keys are erased once its last period has expired, if it has the current cluster id and timeline. The first version compared only periods, and an independent check made it erase a minute-old turn of another history. A cluster that is rolled back as a whole keeps its timeline, so its abandoned turns are still erased, no sooner than `tombstone_days` later. Never erasing would instead keep deleted text at any node that returns late. |
 
 ## What remains
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.proposer import Proposer
-from stickymoe.turn_log.core.quarantine import has_outlived_tombstones, is_redundant
+from stickymoe.turn_log.core.quarantine import is_redundant, is_superseded
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Head
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap
@@ -90,7 +90,7 @@ class QuarantineEraser:
         proposer = Proposer(self._environment, key)
         with suppress(UnavailableError):
             await proposer.read()
-            if has_outlived_tombstones(file_map, self._environment.shard_map):
+            if is_superseded(file_map, self._environment.shard_map):
                 return True
             digests = [entry.digest for entry in proposer.entries[head.length - 1 : head.length]]
             return proposer.is_deleted or not head.length or digests == [head.digest]

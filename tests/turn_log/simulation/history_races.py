@@ -10,6 +10,7 @@ import pytest
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.disk_monitor import DiskMonitor
+from stickymoe.turn_log.core.expiry import advance_period
 from stickymoe.turn_log.core.messages import Accept, ExchangeMarks, Purge
 from stickymoe.turn_log.core.quarantine import is_redundant
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal
@@ -240,6 +241,23 @@ async def keep_abandoned_turn_in_quarantine(cluster):
     assert is_redundant(process.replica, image.shard_map, KEYS[0], process.store.get_head(KEYS[0]))
     await cluster.run_recovery(accept_conflicts=True)
     assert list(process.store.quarantined.values()) == [image]
+
+
+@register_race("erase_quarantined_file_by_period", violation="an only copy", replica_counts=BOTH)
+async def keep_file_from_before_a_recovery_after_an_expiry(cluster):
+    await keep_abandoned_turn_in_quarantine(cluster)
+    await catch_up_all_nodes(cluster)
+    await cluster.sync_all_nodes("".join(cluster.nodes))
+    coordinator = cluster.processes["a"]
+    for elapsed_s in 1, 2:
+        time_s = coordinator.shard_map.timeline / 1e6 + elapsed_s
+        assert await advance_period(coordinator, time_s, lifetime_s=0)
+    await catch_up_all_nodes(cluster)
+    process = cluster.processes["a"]
+    [image] = process.store.quarantined.values()
+    assert image.shard_map.period < process.store.shard_map.first_period
+    head = image.get_head(KEYS[0])
+    assert not is_redundant(process.replica, image.shard_map, KEYS[0], head), "an only copy is lost"
 
 
 async def _restore_abandoned_map(cluster, node, first_peer):

@@ -13,6 +13,7 @@ from stickymoe.turn_log.core import (
     divergence,
     expiry,
     proposer,
+    quarantine,
     quorum,
     reconfiguration,
     shard_planner,
@@ -616,6 +617,11 @@ def recover_expired_tombstones(original, self, file, key, head):
 @register_mutation(Inventory, "_find_expired_shards")
 def recover_file_that_missed_an_expiry(original, self, file):
     return set()
+
+
+@register_mutation(quarantine, "is_superseded")
+def erase_quarantined_file_by_period(original, file_map, shard_map):
+    return file_map.period < shard_map.first_period
 
 
 @register_mutation(expiry, "_delete_finished_logs")

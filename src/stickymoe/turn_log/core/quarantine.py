@@ -10,8 +10,24 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 
 
 def has_outlived_tombstones(file_map: ShardMap, shard_map: ShardMap) -> bool:
-    """Return whether a key that only the file has may be one whose tombstone has expired."""
-    return bool(file_map.shards) and file_map.period < shard_map.first_period
+    """Return whether a key that only the file has may be one whose tombstone has expired.
+
+    The periods of another cluster or of a later timeline say nothing about the file's age.
+    """
+    return (
+        bool(file_map.shards)
+        and file_map.cluster_id == shard_map.cluster_id
+        and file_map.timeline <= shard_map.timeline
+        and file_map.period < shard_map.first_period
+    )
+
+
+def is_superseded(file_map: ShardMap, shard_map: ShardMap) -> bool:
+    """Return whether the file's saved entries are at a quorum or deleted, barring a rollback.
+
+    A file of an earlier timeline is not: the recovery may have excluded it, or never seen it.
+    """
+    return file_map.timeline == shard_map.timeline and has_outlived_tombstones(file_map, shard_map)
 
 
 def is_redundant(replica: Replica, file_map: ShardMap, key: str, head: Head) -> bool:
@@ -27,7 +43,7 @@ def is_redundant(replica: Replica, file_map: ShardMap, key: str, head: Head) -> 
     state = replica.shards.get(store.shard_map.get_shard(key))
     if state is None or state.role is not Role.VOTER:
         return False
-    if has_outlived_tombstones(file_map, store.shard_map):
+    if is_superseded(file_map, store.shard_map):
         return True
     if local_head.length < head.length:
         return False
