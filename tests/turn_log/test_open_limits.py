@@ -245,15 +245,21 @@ async def test_old_process_does_not_fence_a_successor_that_answers_late(
     cluster.nodes.append(successor)
     await successor.start()
     await wait_until(lambda: not successor.log.catching_up_shards)
-    monkeypatch.setattr(address_checker, "ADDRESS_TIMEOUT_S", 0.05)
+    incarnation = successor.log._worker.status.incarnation
     response_delay_s = math.inf
 
-    old.transport.set_blocked_sites([])
-    await wait_until(lambda: late_count > 2 * len(cluster.nodes))
+    # Only unanswered calls get the short timeout: an answered check includes a TLS handshake.
+    with monkeypatch.context() as patch:
+        patch.setattr(address_checker, "ADDRESS_TIMEOUT_S", 0.05)
+        old.transport.set_blocked_sites([])
+        await wait_until(lambda: late_count > 2 * len(cluster.nodes))
+    assert (old.log.is_fenced, successor.log.is_fenced) == (False, False)
     response_delay_s = 0
 
     await wait_until(lambda: old.log.is_fenced or successor.log.is_fenced)
     assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)
+    # A fenced process at the node's address restarts with a new incarnation, and is then unfenced.
+    assert successor.log._worker.status.incarnation == incarnation
 
 
 async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(cluster, monkeypatch):
