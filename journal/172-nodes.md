@@ -122,3 +122,8 @@ interrupted. Each saved request is the scheduled one; the overwrite itself is in
 3. **Busy entry sites keep their share of the dialogues.** A correction is in [partners.md](partners.md), and is only simulated.
 4. **Our generators cost about 7 points:** the mean was 65%, and the best four saw 72-73%. [Particular paths stalled](load-generator.md), with no steal to show for it.
 5. **Messages over 2,048 tokens** cost 0.8-1.1 points at either load.
+
+[event-loop.md](event-loop.md) ranks further suspects, the loops' new priority among them.
+
+**What a run costs.** A minute of this cluster is 25 core-hours. Starting it and its nodes took 4 minutes, the real histories 9, and the standard window with a cut drain 9.
+A later load waits 40-55 s for its replacement turns. Verification needs only the generators: 5 minutes. Three metros with templates cost 9 core-hours a minute.
