@@ -183,3 +183,58 @@ At 26199d3, with remote experts: two sites killed twice and wiped twice, two par
 
 The checker is unchanged, but the author of those fixes ran it, and changed two things in its clients. A follower sends its whole event id back. The follower of a background turn starts at the
 first token, because a `PUT`'s id is no longer a follower's. Its clients do not take a stopped request's `Idempotency-Key`, so only tests cover revocations beside another request.
+
+# Third check: mirrors at other sites, expiry and the operator's procedures
+
+Another model, which wrote none of the code, repeated the check. The promises above still apply. These are new:
+
+| Promise | Check |
+| --- | --- |
+| A turn that switches to a mirror, runs at a second node after a refusal, or moves is like any other | All earlier checks, with the nodes' counters as proof that those ran. `six-skewed.toml` gives two sites KV memory for one context, so they refuse while others have room |
+| Deleted KV leaves mirrors at other sites | The search of spill files. It found most live messages at exactly two sites |
+| A tombstone lasts `tombstone_days`. Its expiry loses no turn, and restores no deleted one | `expiry.py`: two sites miss deletions, their expiry and the reuse of the ids by another end user. They were killed, paused or cut off, or return on an old disk, or with KV but no log |
+| Healing, backups, and changes of sites and nodes lose no turn, and all but healing fail none | `benchmarks.audit.procedures`, with 8 clients. Its author wrote those features, so it was read first |
+
+## Results
+
+**No saved turn was lost, doubled, reordered, wrong or leaked, no stream missed or repeated text, and no deleted text was found or returned.** One separate scenario, below, erased a saved turn's copy.
+
+| Recording | Commit | Attempts | Saved turns | `busy` | `mirror_turns` | `fallback_turns` | `moved_dialogues` | Faults |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| 1, skewed | e9e35cd | 23,778 | 4,615 | 36 | 280 | 22 | 0 | Starvation, partial and flapping partitions, drain; two sites killed, paused and wiped |
+| 2, remote experts | d53d1da | 28,003 | 5,946 | 432 | 941 | 0 | 50 | Starvation, kill, SIGTERM, reset, one-way partition; two sites cut off |
+| 3, skewed | ac2b1ed | 21,340 | 4,765 | 73 | 398 | 82 | 0 | Kill, pause, reset, partial, one-way and flapping partitions |
+| 4, remote experts | 96cbefb | 24,224 | 4,821 | 315 | 541 | 0 | 43 | Starvation, partial partition, old disk, drain; two sites killed, paused and wiped |
+| The audit's `two-sites` on `partners.toml`, with 300 clients | e9e35cd | 45,163 | 10,371 | 13,095 | 1,062 | 0 | 81 | Four rounds of two sites: killed, cut off, wiped, on old disks |
+
+Each ran once. Recordings 1 to 4 use all three APIs, and end with a kill of the whole cluster. The checker detected all 34 planted violations in recording 2. One of them first
+planted a count within the system prompt, which is no violation, and was corrected.
+
+| Procedure, at e9e35cd | Saved turns | Failed attempts | Violations |
+| --- | ---: | ---: | ---: |
+| `healing` | 1,117 | 21, which its crashes allow | 0 |
+| `backup`, with 165 restored turns | 337 | 0 | 0 |
+| `site` | 3,342 | 0 | 0 |
+| `node` | 3,590 | 0 | 0 |
+| `expiry` | 831 | 0 | 0 |
+| `expiry.py`: 120 deletions and 60 reused ids, and then `recover` and a kill of all nodes | 600 | Not judged | 0 |
+
+In the last, the absent nodes had 238 of the 240 deleted messages in their logs, and all in their spill files. None remained 30 s after their recovery.
+
+| Finding | Seen | State |
+| --- | --- | --- |
+| A quarantined file's age was judged by its period alone. So a file of a younger history, whose turn was a minute old, was erased within seconds. It may be the only copy. | Found by reading. `quarantined_log.py` reproduced it: an aged cluster starts once on empty disks, and one node then keeps a copy of that directory | Fixed in ac2b1ed. The script and its control pass there |
+| A follower got 404 for a background turn. The connections of its entry node were being reset, and that was probably also its home. | Once in recording 2, by a check that is only informative | As documented: both were lost. The repeated request completed |
+
+No other way to lose a turn was found in `core/expiry.py`, the proposer, the recovery's inventory, the backup's listing or the lists of end users. Two documented limits remain.
+A quarantined file of the current timeline is erased `tombstone_days` after its last use, not after its quarantine, which can end the only copy after a whole cluster's rollback.
+A file from before a recovery is never erased by age, and can keep deleted text.
+
+## Not covered
+
+- Second attempts with remote experts or for lack of compute: all 104 were in the skewed topology. Under a general overload none is made.
+- Latency, real checkpoints, contexts over 16,384 tokens, tools and HTTPS.
+- Certificate revocation, model changes, upgrades, the healing of full nodes, the rate of catch-up, and a salvage of quarantined files. Some of their tests were read.
+- A request that takes a stopped one's `Idempotency-Key`. Revocations beside another request still have only tests.
+- Expiry with three replicas, wrong clocks, damaged disks or the OpenAI endpoints, beyond what the `expiry` procedure's clients send. A fault during a backup, a restore, or a change of sites.
+- Recordings 1 to 4 search the files once, 30 s after the load.

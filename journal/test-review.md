@@ -93,3 +93,45 @@ Each has a passing test at c884988, and all of them were run. Rows 1 and 2 are a
 | 4. A backup from before an earlier recovery | `test_backup_from_before_an_earlier_recovery_erases_no_turn` | An operator must exclude the backup. It used only format 2, and the row concerned format 1. It now runs with both |
 | 5. Another cluster's log | `test_operator_chooses_between_logs_of_format_1`, `test_cluster_without_dialogues_adopts_no_foreign_log`, `test_log_of_a_cloned_cluster_replaces_no_turn` | `recover` refuses until an operator chooses. The last used only format 2, and now runs with both |
 | 6. Swapped logs after a rebalance | `test_swapped_logs_are_copied_to_their_members` | Its map had version 0, the case that already passed. It now also runs with version 1 |
+
+# Second reading, from 3673ff9 to 96cbefb
+
+A model that wrote none of the changes read the diffs of `tests/faults`, `tests/upgrade`, `tests/turn_log`, `tests/transport`, `benchmarks/audit`, and the files named below.
+The verdicts are model-labelled, and come from reading unless they say "Run here".
+
+## Weaker
+
+| Test | Before | Now | Justified |
+| --- | --- | --- | --- |
+| `test_link_emulator.py`, since 2c55361 | Until 08b9432, every frame waited for its node's share | Exact again after a burst's first 4 ms, which may be 1 ms early per sibling | Stricter than 3673ff9, but **only partly restored.** Run here: simultaneous bursts of up to 100 KB per node get 2 and 4 times the limit of 1 Gbps with two and four nodes, 400 KB 1.2 and 1.3 times, and 1 MB exactly the limit. It is a known issue |
+| The same file, delays against one shared queue | 0.95 to 1.1, 1.2 and 2 times | 1 to 1.2, 1.5 and 2.3 times for the mean, and to 1.6, 2.6 and 3.5 for p99 | The bound that could flatter a result is tighter. The other is looser: a busy emulated link is slower than a real one |
+| `test_keys_with_equal_hashes_are_distinct` | Erased a key whose hash equals another's, and still detected the hidden one | Erases none | The property is gone: the two keys share one row of `key_hashes`, which an erasure deletes, until the scan restores it. Acceptable, since it takes a collision of 63 bits and damage together |
+| `test_cache_moves.py`, a home's crash | The turn resumes at the home's site | At any site, with the same `cached_tokens` and reference check | Yes: the mirror is at another site |
+| `test_mirrors.py`, moves from a slow node | Two caches at other sites, and a home at another site | Neither slow node runs the turn | Yes for the site. It no longer waits for the moved dialogue's new mirror |
+| The simulation's `schedule.py` | A retired disk has no rows | It may have expired tombstones | Yes. Without expiry it is the same check |
+
+## As strict or stricter
+
+| File | Verdict |
+| --- | --- |
+| `tests/faults/test_site_changes.py`, `test_aged_log.py` otherwise, `test_deleted_text.py`, `test_healing.py`, `test_simulation.py`, `test_full_disks.py` | Only additions |
+| `test_open_limits.py` | Two expected failures now pass. `test_sync_step_precedes_queued_votes` asserts the new rule in both cases; before, one case asserted that the step waits, which was the bug. The test of a late successor keeps its waits, and gains two assertions |
+| `test_stalled_start.py`, `test_bulk.py`, `test_restart.py`, `history_races.py`, `mutations.py`, `memory_store.py`, `process.py`, `search.py`, `quorum_races.py` | Follow signatures and constants, and add cases |
+| The simulation's `checker.py` | Unchanged without expiry. With it, there is one checker per history of a key |
+| `test_start_cache.py`, a test in `test_dialogue_listing.py` | Deleted with their code. `test_start_after_a_crash_reads_no_head` covers more |
+| `test_cache_copies.py` | Also waits for a mirror's length. A long conversation outlives its site with either kind of mirror |
+| `test_cache_epochs.py`, `test_paused_replies.py`, `test_shared_prefix.py`, `test_renaming.py` | The same assertions for a site that is a source of the cache. That another site's failure discards nothing is the new, weaker rule, and has a case |
+| `benchmarks/audit`: `coverage.py`, `disks.py`, `recorder.py` | More counters. Revocations have no index, so they are skipped. Only the procedures set `healthy_nodes` |
+| New: `test_model_change.py`, `test_revocation.py`, `test_expired_heads.py`, `test_job_pacer.py`, `expiry_races.py`, `expiry_schedule.py`, `procedures/` | They replace nothing. The last was read whole, and of the others only parts |
+
+The procedures' clients avoid a node whose `/health` fails, so "no failed turn" assumes such a load balancer. `expiry` has no fault. `backup` compares replies, and not the requests' fields.
+
+## Adapted reproductions
+
+`patches/reproductions.patch` was read against the original scripts.
+
+- **Other cases, not the original ones:** `lost_node_at_new_address_unblocks_nothing` does not show that a node can return at a new address. `branch_inherits_other_end_user` expects 404 where the bug occurred,
+  and adds a check of the listing. `history_overflow_wedges_home` reads a dialogue instead of `/health`, which is as strict.
+- **As strict:** `abandoned_turns_escape_slo_metrics`, whose longer prompt only restores its precondition, which it asserts. So are the scripts that follow format 3 or `recover`.
+- **Stricter:** the five searches for deleted text, which must first find it. `unlinked_log_is_counted` fails if its search finds nothing.
+- Most were run at commits before tombstone expiry, the digests on disk, and the lower reserve for new keys (4/16 to 3/16). No test names that fraction. Run here at 96cbefb, once: `one_full_disk_tombstones`, which depends on it, passes. The others were not run again.
