@@ -23,3 +23,8 @@ def test_periods_are_compared_within_one_history(cluster_id, timeline, period, e
     file_map = replace(CURRENT_MAP, cluster_id=cluster_id, timeline=timeline, period=period)
     results = has_outlived_tombstones(file_map, CURRENT_MAP), is_superseded(file_map, CURRENT_MAP)
     assert results == expected
+
+
+def test_file_from_before_a_cold_start_is_not_superseded():
+    file_map = replace(CURRENT_MAP, period=9)
+    assert not is_superseded(file_map, replace(CURRENT_MAP, cold_start_number=1))

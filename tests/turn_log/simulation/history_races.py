@@ -4,6 +4,7 @@ Most run with three replicas (a, b and c) and with five (also f and g).
 """
 
 from contextlib import suppress
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -226,13 +227,33 @@ async def restore_abandoned_deletion_behind_partition(cluster):
         await cluster.run_recovery(accept_data_loss=True, excluded_labels=["a"])
 
 
-@register_race(replica_counts=BOTH)
-async def keep_abandoned_turn_in_quarantine(cluster):
+async def _abandon_turn(cluster):
     async def append_turn():
         await (proposer := cluster.create_proposer()).read()
         await proposer.append(1, b"abandoned")
 
-    images = await _abandon_history(cluster, append_turn)
+    return await _abandon_history(cluster, append_turn)
+
+
+async def _end_periods(cluster, count=2):
+    await catch_up_all_nodes(cluster)
+    await cluster.sync_all_nodes("".join(cluster.nodes))
+    coordinator = cluster.processes["a"]
+    for _ in range(count):
+        time_s = max([coordinator.shard_map.timeline / 1e6, cluster.scheduler.now_ms]) + 1
+        assert await advance_period(coordinator, time_s, lifetime_s=0)
+    await catch_up_all_nodes(cluster)
+
+
+def _is_expired_file_redundant(process):
+    [image] = process.store.quarantined.values()
+    assert image.shard_map.period < process.store.shard_map.first_period
+    return is_redundant(process.replica, image.shard_map, KEYS[0], image.get_head(KEYS[0]))
+
+
+@register_race(replica_counts=BOTH)
+async def keep_abandoned_turn_in_quarantine(cluster):
+    images = await _abandon_turn(cluster)
     cluster.restore_images({"a": images["a"]})
     await catch_up_all_nodes(cluster)
     process = cluster.processes["a"]
@@ -246,18 +267,67 @@ async def keep_abandoned_turn_in_quarantine(cluster):
 @register_race("erase_quarantined_file_by_period", violation="an only copy", replica_counts=BOTH)
 async def keep_file_from_before_a_recovery_after_an_expiry(cluster):
     await keep_abandoned_turn_in_quarantine(cluster)
+    await _end_periods(cluster)
+    assert not _is_expired_file_redundant(cluster.processes["a"]), "an only copy is lost"
+
+
+register_only_copy_race = partial(register_race, violation="an only copy", replica_counts=BOTH)
+
+
+@register_only_copy_race("ignore_cold_start")
+async def keep_abandoned_turn_after_an_expiry(cluster):
+    await _end_periods(cluster, 1)
+    images = await _abandon_turn(cluster)
+    cluster.restore_images({"a": images["a"]})
+    await _end_periods(cluster)
+    assert not _is_expired_file_redundant(cluster.processes["a"]), "an only copy is lost"
+
+
+@register_only_copy_race("ignore_cold_start", "omit_cold_start_from_marks")
+async def return_abandoned_turn_after_new_disks_and_an_expiry(cluster):
+    """No file that saw the rollback remains."""
+    await _end_periods(cluster, 1)
+    images = await _abandon_turn(cluster)
+    for node in split_members(cluster)[0]:
+        cluster.restart_node(node, image_index=0)
+        await catch_up_all_nodes(cluster)
+    await _end_periods(cluster)
+    cluster.restore_images({"a": images["a"]})
     await catch_up_all_nodes(cluster)
-    await cluster.sync_all_nodes("".join(cluster.nodes))
-    coordinator = cluster.processes["a"]
-    for elapsed_s in 1, 2:
-        time_s = coordinator.shard_map.timeline / 1e6 + elapsed_s
-        assert await advance_period(coordinator, time_s, lifetime_s=0)
+    assert not _is_expired_file_redundant(cluster.processes["a"]), "an only copy is lost"
+
+
+@register_only_copy_race("delete_abandoned_file_in_recovery")
+async def recover_with_an_abandoned_turn_after_an_expiry(cluster):
+    await _end_periods(cluster, 1)
+    images = await _abandon_turn(cluster)
+    cluster.checkers.clear()
+    cluster.network.response_callbacks.clear()
+    await cluster.create_proposer().delete()
+    await _end_periods(cluster)
+    cluster.restore_images({"a": images["a"]})
     await catch_up_all_nodes(cluster)
-    process = cluster.processes["a"]
-    [image] = process.store.quarantined.values()
-    assert image.shard_map.period < process.store.shard_map.first_period
-    head = image.get_head(KEYS[0])
-    assert not is_redundant(process.replica, image.shard_map, KEYS[0], head), "an only copy is lost"
+    await cluster.run_recovery()
+    assert cluster.processes["a"].store.quarantined, "an only copy is lost"
+    cluster.checker = KeyChecker(KEYS[1], cluster.network)
+
+
+@register_race("count_every_start_as_cold", violation="deleted text", replica_counts=BOTH)
+async def erase_deleted_turn_after_rolling_restarts_and_an_expiry(cluster):
+    members, _, _ = split_members(cluster)
+    await cluster.save_turn_on(members)
+    await _end_periods(cluster, 1)
+    images = cluster.take_snapshots("a")
+    cluster.network.response_callbacks.clear()
+    cluster.checker, cluster.checkers = KeyChecker(KEYS[1], cluster.network), []
+    await cluster.create_proposer().delete()
+    for node in members:
+        cluster.restart_node(node)
+        await catch_up_all_nodes(cluster)
+    await _end_periods(cluster)
+    cluster.restore_images(images)
+    await catch_up_all_nodes(cluster)
+    assert _is_expired_file_redundant(cluster.processes["a"]), "deleted text stays"
 
 
 async def _restore_abandoned_map(cluster, node, first_peer):

@@ -624,6 +624,26 @@ def erase_quarantined_file_by_period(original, file_map, shard_map):
     return file_map.period < shard_map.first_period
 
 
+@register_mutation(DiskMonitor, "record_cold_start")
+def ignore_cold_start(original, self):
+    pass
+
+
+@register_mutation(DiskMonitor, "create_report")
+def omit_cold_start_from_marks(original, self, peer):
+    return replace(original(self, peer), cold_start_number=0)
+
+
+@register_mutation(ShardState, "is_cold_start")
+def count_every_start_as_cold(original, self, marked_peers):
+    return True
+
+
+@register_mutation(Inventory, "list_abandoned_files")
+def delete_abandoned_file_in_recovery(original, self):
+    return []
+
+
 @register_mutation(expiry, "_delete_finished_logs")
 async def keep_finished_map_logs(original, *_):
     pass

@@ -39,6 +39,7 @@ class DiskMonitor:
         self._random_id = incarnation % _FILE_ID_RANGE + 1
         self._first_mark = self.marks.own_mark
         self._was_empty = not (store.digests.shards or self.marks.complete_shards)
+        self._has_cold_start = False
         self._reports: dict[str, MarkReport] = {}
 
     @property
@@ -87,6 +88,14 @@ class DiskMonitor:
         self.commit_marks(own_mark=Mark(number), key_digest=self._compute_key_digest())
         self.start_number, self.marked_peers = number, set()
 
+    def record_cold_start(self) -> None:
+        """The number is above all known ones, and differs from those of an abandoned history."""
+        known_number = max(self.marks.cold_start_number, self.store.shard_map.cold_start_number)
+        if not self._has_cold_start:
+            minimum_number = known_number + self._random_id % _MAX_STEP + 1
+            self.commit_marks(cold_start_number=max(self.start_number or 0, minimum_number))
+            self._has_cold_start = True
+
     def advance_sequence(self) -> None:
         """Without it, two snapshots of one process would look equal."""
         if self.start_number is not None and self.marks.key_digest != self._compute_key_digest():
@@ -105,6 +114,7 @@ class DiskMonitor:
             shard_map.timeline,
             self.marks.own_mark if has_mark and self.stale_reason is None else NO_MARK,
             self.marks.peer_marks.get(peer, NO_MARK),
+            self.marks.cold_start_number,
         )
 
     def merge_reports(self, reports: list[MarkReport], is_starting: bool) -> None:
@@ -116,17 +126,19 @@ class DiskMonitor:
             self.stale_reason = f"sites {sorted(sites)} have a later timeline"
         if self.stale_reason is not None or self.store.metadata.is_frozen(shard_map):
             return
-        peer_marks = dict(self.marks.peer_marks)
+        peer_marks, cold_start_number = dict(self.marks.peer_marks), self.marks.cold_start_number
         for report in reports:
             if shard_map.shards and report.cluster_id and report.timeline == shard_map.timeline:
                 self._check_own_mark(report, is_starting)
                 if report.own_mark > peer_marks.get(report.node, NO_MARK):
                     peer_marks[report.node] = report.own_mark
+                cold_start_number = max(cold_start_number, report.cold_start_number)
             elif not shard_map.shards:  # The first map and the catch-up may need no other exchange.
                 self._check_own_mark(report, is_starting)
             self.checked_peers.add(report.node)
-        if self.stale_reason is None and peer_marks != self.marks.peer_marks:
-            self._try_commit_marks(peer_marks=peer_marks)
+        known = self.marks.peer_marks, self.marks.cold_start_number
+        if self.stale_reason is None and (peer_marks, cold_start_number) != known:
+            self._try_commit_marks(peer_marks=peer_marks, cold_start_number=cold_start_number)
 
     def check_cluster_id(self, cluster_id: int) -> None:
         own_id = self.store.shard_map.cluster_id

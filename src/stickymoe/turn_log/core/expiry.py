@@ -63,6 +63,9 @@ async def advance_period(environment: Environment, time_s: float, lifetime_s: fl
         period=current.period + 1,
         first_period=first_period,
         period_end_times_s=(*end_times_s, time_s),
+        cold_start_number=max(
+            current.cold_start_number, *(report.cold_start_number for report in reports.values())
+        ),
     )
     decided = await decide_shard_map(environment, proposer, current, planned)
     await send_shard_map(environment, decided, reports)

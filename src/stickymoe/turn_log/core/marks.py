@@ -32,6 +32,8 @@ class DiskMarks(Record, frozen=True):
     """Those on which this file holds every vote of the node."""
     predecessor_mark: Mark | None = None
     """The highest mark that peers had of the node's earlier files, if this one began empty."""
+    cold_start_number: int = 0
+    """Names the latest cold start that the node has heard of. See `core.quarantine`."""
 
 
 class MarkReport(Record, frozen=True):
@@ -44,6 +46,7 @@ class MarkReport(Record, frozen=True):
     own_mark: Mark
     known_mark: Mark
     """The highest mark of the recipient that `node` has stored."""
+    cold_start_number: int = 0
 
 
 def create_recovered_marks(directory_id: int, shards: Iterable[int]) -> DiskMarks:

@@ -201,6 +201,7 @@ class ReplicaReport(Record, frozen=True):
     damaged_shards: set[int] = msgspec.field(default_factory=set)
     file_id: int = 0
     tombstone_digests: dict[int, int] = msgspec.field(default_factory=dict)
+    cold_start_number: int = 0
 
     def has_intact_voter(self, shard: int) -> bool:
         is_voter = shard in self.shards and self.shards[shard].role is Role.VOTER

@@ -1,4 +1,10 @@
-"""Decides which keys of a quarantined file the shard's voters have made redundant."""
+"""Decides which keys of a quarantined file the shard's voters have made redundant.
+
+Once its tombstone has expired, a deleted key looks like one that a rollback has abandoned. But a
+replica that catches up from a quorum of voters gets every saved turn, so a rollback needs a *cold
+start*: a catch-up from members that do not vote. The end of each period records the latest one in
+the map. If the file's map names the same one, every saved turn that the voters lack was deleted.
+"""
 
 from contextlib import suppress
 
@@ -22,12 +28,18 @@ def has_outlived_tombstones(file_map: ShardMap, shard_map: ShardMap) -> bool:
     )
 
 
-def is_superseded(file_map: ShardMap, shard_map: ShardMap) -> bool:
-    """Return whether the file's saved entries are at a quorum or deleted, barring a rollback.
+def has_same_history(file_map: ShardMap, shard_map: ShardMap) -> bool:
+    """Return whether neither a recovery nor a cold start separates the two maps."""
+    return (
+        file_map.cluster_id == shard_map.cluster_id
+        and file_map.timeline == shard_map.timeline
+        and file_map.cold_start_number == shard_map.cold_start_number
+    )
 
-    A file of an earlier timeline is not: the recovery may have excluded it, or never seen it.
-    """
-    return file_map.timeline == shard_map.timeline and has_outlived_tombstones(file_map, shard_map)
+
+def is_superseded(file_map: ShardMap, shard_map: ShardMap) -> bool:
+    """Return whether each saved entry of the file is at a quorum or deleted."""
+    return has_same_history(file_map, shard_map) and has_outlived_tombstones(file_map, shard_map)
 
 
 def is_redundant(replica: Replica, file_map: ShardMap, key: str, head: Head) -> bool:

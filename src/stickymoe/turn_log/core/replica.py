@@ -243,6 +243,7 @@ class Replica(ReplicaState):
             damaged_shards=self._find_damaged_shards(),
             file_id=self.monitor.marks.file_id,
             tombstone_digests=store.compute_tombstone_digests(end_period),
+            cold_start_number=self.monitor.marks.cold_start_number,
         )
 
     def _find_damaged_shards(self) -> set[int]:

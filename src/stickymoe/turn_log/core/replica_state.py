@@ -195,9 +195,13 @@ class ReplicaState:
         if self.is_fenced or self.monitor.describe_refusal():
             return
         states = [(self.shards[shard], copy(self.shards[shard])) for shard in shards]
+        marked_peers = self.monitor.marked_peers
+        is_cold_start = any(state.is_cold_start(marked_peers) for state, _ in states)
         for state, _ in states:
-            state.advance_role(self.monitor.marked_peers)
+            state.advance_role(marked_peers)
         try:
+            if is_cold_start:
+                self.monitor.record_cold_start()
             self._commit_states()
         except Exception:  # A voter's file must still be complete after a restart.
             for state, previous in states:

@@ -146,6 +146,8 @@ class ShardMap(Record, frozen=True):
     """The tombstones of earlier periods have expired."""
     period_end_times_s: tuple[float, ...] = ()
     """The Unix times at which the periods from `first_period` on have ended."""
+    cold_start_number: int = 0
+    """Names the latest cold start before `period` began. See `core.quarantine`."""
 
     @property
     def log_key(self) -> str:

@@ -138,6 +138,13 @@ class ShardState:
     def is_marked(self, marked_peers: Set[str]) -> bool:
         return self.needs_mark and self._has_copy(self.merged_sources.keys() & marked_peers)
 
+    def is_cold_start(self, marked_peers: Set[str]) -> bool:
+        """Return whether `advance_role` would begin to vote without a quorum of other voters."""
+        if self.role is not Role.CATCHING_UP or not self.is_marked(marked_peers):
+            return False
+        voters = {node for node, item in self.merged_sources.items() if item.role is Role.VOTER}
+        return not self.replicas.can_catch_up(voters, copies=frozenset())
+
     def is_caught_up(self, key: str, get_head: Callable[[str], Head]) -> bool:
         if self._overflows and any(keys.may_contain(key) for keys in self._overflows.values()):
             return False

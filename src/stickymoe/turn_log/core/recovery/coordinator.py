@@ -100,6 +100,7 @@ class Recovery:
 
         self.progress.is_upgrade = inventory.is_upgrade
         kept_files = {*inventory.excluded_files, *comparison.unmerged, *comparison.damaged}
+        kept_files.update(inventory.list_abandoned_files())
         await self._quarantine_files(attempt, inventory, kept_files)
         damaged_files = await self._copy_merge(inventory, self._create_map(inventory, attempt))
         if damaged_files - comparison.damaged:

@@ -9,7 +9,7 @@ from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.fences import NO_GENERATION, Generation
 from stickymoe.turn_log.core.marks import is_outdated
 from stickymoe.turn_log.core.metadata import create_first_metadata
-from stickymoe.turn_log.core.quarantine import has_outlived_tombstones
+from stickymoe.turn_log.core.quarantine import has_outlived_tombstones, has_same_history
 from stickymoe.turn_log.core.records import Head
 from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, DiskSummary, FileSummary
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ReplicaSet
@@ -30,6 +30,10 @@ class SourceFile:
     @property
     def label(self) -> str:
         return f"{self.node}/{self.name}" if self.name != MAIN_FILE else self.node
+
+    def find_moved_shards(self) -> set[int]:
+        shards = self.summary.shard_map.shards
+        return {shard for shard, replicas in shards.items() if self.node not in replicas.holders}
 
 
 class Inventory:
@@ -82,7 +86,7 @@ class Inventory:
         file_map, shard_map = file.summary.shard_map, self.shard_map
         if not shard_map.first_period:
             return set()
-        moved = {shard for shard, item in file_map.shards.items() if file.node not in item.holders}
+        moved = file.find_moved_shards()
         if file_map.first_period >= shard_map.first_period:
             return moved
         if (file_map.cluster_id, file_map.timeline) == (shard_map.cluster_id, shard_map.timeline):
@@ -94,6 +98,15 @@ class Inventory:
         shard = self.shard_map.get_shard(key)
         is_unneeded = shard in file.expired_shards and shard not in self._incomplete_shards
         return is_unneeded or head.is_expired(self.shard_map.first_period)
+
+    def list_abandoned_files(self) -> list[SourceFile]:
+        """Return those whose obsolete keys may have been lost in a rollback, and not deleted."""
+        return [
+            file
+            for file in self.files
+            if file.expired_shards - file.find_moved_shards() - self._incomplete_shards
+            and not has_same_history(file.summary.shard_map, self.shard_map)
+        ]
 
     @property
     def is_empty(self) -> bool:
