@@ -18,8 +18,8 @@ from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.data_directory import CORRUPT_FILE_NAME, LOG_FILE_NAME
+from stickymoe.turn_log.dialogue_log import REVOCATION_PREFIX
 from stickymoe.turn_log.log_identity import LogIdentity
-from stickymoe.turn_log.service import REVOCATION_PREFIX
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 

@@ -22,8 +22,8 @@ from stickymoe.turn_log.core.records import (
     get_last_digest,
 )
 from stickymoe.turn_log.core.store import DiskFullError
+from stickymoe.turn_log.dialogue_log import MAX_DIALOGUE_BYTES
 from stickymoe.turn_log.disk_reserve import MIN_RESERVE_BYTES, PAGE_BYTES
-from stickymoe.turn_log.service import MAX_DIALOGUE_BYTES
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from tests.support.disks import DiskLimits, count_file_bytes, limit_file_size, read_file_bytes

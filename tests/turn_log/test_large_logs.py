@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack, suppress
 import pytest
 
 from stickymoe.errors import BusyError
-from stickymoe.turn_log import node_environment, service, transfer_limiter
+from stickymoe.turn_log import dialogue_log, node_environment, transfer_limiter
 from stickymoe.turn_log.core.messages import (
     RESPONSE_TYPES,
     Accept,
@@ -90,7 +90,7 @@ async def test_transfer_time_does_not_count_as_a_missing_quorum(reader, monkeypa
     reader.held_index = 3
     first_read = asyncio.create_task(reader.node.read_dialogue(KEY))
     await wait_until(lambda: reader.held_count)
-    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", 0.01)
     second_read = asyncio.create_task(reader.node.read_dialogue(KEY))
 
     finished, _ = await asyncio.wait([second_read], timeout=0.2)

@@ -15,6 +15,7 @@ from stickymoe.errors import LogQueueError, RetryableError, UnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log import (
     address_checker,
+    dialogue_log,
     moved_shards,
     scrubber,
     service,
@@ -137,7 +138,7 @@ async def test_large_append_without_a_quorum_fails_within_the_timeout(cluster, m
         return asyncio.Future() if is_held else call_stream(peer, method, request, on_item)
 
     monkeypatch.setattr(home.transport, "call_stream", hold_transfer)
-    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 1)
+    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", 1)
     append = asyncio.create_task(view.append(1, bytes(2 * READ_PAGE_BYTES)))
 
     finished, _ = await asyncio.wait([append], timeout=2 * service.OPERATION_TIMEOUT_S)
@@ -299,7 +300,7 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
 
 async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeypatch):
     monkeypatch.setattr("stickymoe.turn_log.job_queue.MAX_QUEUED_JOBS", 0)
-    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 1)
+    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", 1)
 
     with pytest.raises(RetryableError) as error:
         await dialogue_cluster.nodes[0].put_turn("dialogue", 0)

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from stickymoe.turn_log import read_queue, service
+from stickymoe.turn_log import dialogue_log, read_queue
 from stickymoe.turn_log.read_queue import ReadQueue
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.turn_log.test_open_limits import KEY, list_keys_of_same_shard
@@ -63,7 +63,7 @@ async def test_read_does_not_wait_behind_the_reads_of_an_unavailable_shard(clust
 
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 1)
     monkeypatch.setattr(read_queue, "MAX_SLOT_TIME_S", 0.01)
-    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", WAIT_TIMEOUT_S)
+    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", WAIT_TIMEOUT_S)
     monkeypatch.setattr(environment, "reads", ReadQueue())
     monkeypatch.setattr(environment, "broadcast", block_broadcast)
     reads = [asyncio.create_task(node.read_dialogue(key)) for key in (*blocked_keys, available_key)]

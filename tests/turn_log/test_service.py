@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from stickymoe.errors import RequestTooLargeError
-from stickymoe.turn_log.service import MAX_DIALOGUE_BYTES
+from stickymoe.turn_log.dialogue_log import MAX_DIALOGUE_BYTES
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.waiting import wait_until
 

@@ -102,6 +102,8 @@ def _list_problems(status: NodeStatus) -> list[str]:
         problems.append(f"{log['moving_shards']} log shards are changing their nodes")
     if log.get("healing_error"):
         problems.append(f"cannot replace the failed nodes' log shards: {log['healing_error']}")
+    if log.get("is_expiry_blocked"):
+        problems.append("tombstones wait to expire until every log replica votes and can write")
     if log.get("is_frozen"):
         problems.append("the turn log is frozen: once every node runs, run `stickymoe recover`")
     problems += (_describe_kept_file(name, status) for name in log.get("kept_files", ()))

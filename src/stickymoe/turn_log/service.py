@@ -1,22 +1,18 @@
-"""`TurnLog` and `DialogueLog`, the interface that the rest of a node uses."""
+"""`TurnLog` and its views, the interface that the rest of a node uses."""
 
 import asyncio
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from functools import partial
-from itertools import takewhile
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from stickymoe.config.cluster_file import expand_names
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
-from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
 from stickymoe.turn_log.core.key_pages import KeyPage, list_key_page
 from stickymoe.turn_log.core.messages import (
@@ -29,13 +25,18 @@ from stickymoe.turn_log.core.reconfiguration import (
     advance_shard_map,
     read_shard_map,
 )
-from stickymoe.turn_log.core.records import TOMBSTONE, Entry, get_last_digest
 from stickymoe.turn_log.core.shard_map import (
     SHARD_MAP_KEY,
     UNKNOWN_SHARD_MAP,
     ShardMap,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
+from stickymoe.turn_log.dialogue_log import (
+    OPERATION_TIMEOUT_S,
+    DialogueLog,
+    HistoryToken,
+    is_revocation,
+)
 from stickymoe.turn_log.disk_space import DiskSpaceSurvey
 from stickymoe.turn_log.healer import Healer
 from stickymoe.turn_log.home_lookup import find_home
@@ -49,182 +50,21 @@ from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.request_server import RequestServer
 from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.shared_proposer import (
-    EMPTY_SNAPSHOT,
-    LogSnapshot,
-    Operation,
     ProposerPool,
-    SharedProposer,
 )
-from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.statistics import LogStatistics
 from stickymoe.turn_log.synchronizer import SEED_NODE_COUNT, Synchronizer
 from stickymoe.turn_log.tombstone_expirer import TombstoneExpirer
 from stickymoe.turn_log.tombstone_sweeper import TombstoneSweeper
 from stickymoe.turn_log.watch_server import WatchServer
 
-MAX_DIALOGUE_BYTES = 16 << 20
-REVOCATION_PREFIX = b"\xc1revoked:"
-OPERATION_TIMEOUT_S = 5.0
+__all__ = ["OPERATION_TIMEOUT_S", "DialogueLog", "HistoryToken", "TurnLog"]
+
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
 PEER_MAP_INTERVAL_S = 5.0
 SECONDS_PER_DAY = 86_400
-
-
-class HistoryToken(NamedTuple):
-    """Identifies the first `length` payloads of a log, and the last recovery."""
-
-    length: int
-    digest: bytes
-    recovery_version: int
-
-
-def _is_revocation(entry: Entry) -> bool:
-    return entry.payload.startswith(REVOCATION_PREFIX)
-
-
-class DialogueLog:
-    """One caller's view of a dialogue's log. Keep it between turns; drop it at any time.
-
-    Methods are safe to cancel, transfer only entries that the node lacks, and raise
-    UnavailableError without a quorum within OPERATION_TIMEOUT_S.
-    """
-
-    def __init__(self, shared: SharedProposer, environment: NodeEnvironment) -> None:
-        self._shared = shared
-        self._proposer = shared.proposer
-        self._environment = environment
-        self._snapshot = EMPTY_SNAPSHOT
-
-    @property
-    def payloads(self) -> list[bytes]:
-        """The decided payloads seen by this view's calls.
-
-        The list only grows, until a deletion or a recovery empties it.
-        """
-        entries = self._get_snapshot().entries
-        return [entry.payload for entry in entries[len(self.revoked_labels) :]]
-
-    @property
-    def revoked_labels(self) -> list[str]:
-        """Those of `revoke`. Their entries precede all payloads, and have no index."""
-        entries = takewhile(_is_revocation, self._get_snapshot().entries)
-        return [entry.payload.removeprefix(REVOCATION_PREFIX).decode() for entry in entries]
-
-    @property
-    def is_deleted(self) -> bool:
-        return self._get_snapshot().is_deleted
-
-    @property
-    def saved_on(self) -> list[str]:
-        """A quorum of sites that have confirmed having all of `payloads` on disk."""
-        return self._get_snapshot().saved_on
-
-    @property
-    def home(self) -> str | None:
-        """The home hint (a node name) seen by the last operation."""
-        return self._get_snapshot().home
-
-    @property
-    def has_full_replica(self) -> bool:
-        """Whether the last votes showed a full disk. `take_over` needs a quorum without."""
-        return bool(self._proposer.full_replicas)
-
-    def get_history_token(self) -> HistoryToken:
-        return self._create_history_token(self._get_snapshot().entries)
-
-    def check_history(self, token: HistoryToken) -> None:
-        """Raise UnavailableError if any log may have lost entries since `get_history_token`."""
-        if token != self._create_history_token(self._get_snapshot().entries[: token.length]):
-            raise HistoryLostError
-
-    async def read(self) -> bool:
-        """Update the view linearizably. Returns whether it was already current."""
-        return await self._run_operation(self._proposer.read)
-
-    async def take_over(self) -> bool:
-        """Like `read`, and make this node the proposer and the hinted home.
-
-        One round trip: a prepare the first time, afterwards a ballot confirmation without fsync.
-        """
-        return await self._run_operation(self._proposer.take_over)
-
-    async def append(self, index: int, payload: bytes, labels: Collection[str] = ()) -> bool:
-        """Decide slot `index` (at most `len(payloads)`). Returns whether it holds `payload`.
-
-        If one of `labels` is revoked, it returns False and may leave the slot free.
-        After a cancellation or any error but BusyError, `payload` may still be decided later.
-        """
-        if not payload or payload.startswith(REVOCATION_PREFIX):
-            raise ValueError("payload is empty, like a tombstone, or begins like a revocation")
-        byte_count = len(payload) + sum(map(len, self.payloads[:index]))
-        if byte_count > MAX_DIALOGUE_BYTES or index >= MAX_ENTRY_COUNT - 1:
-            raise RequestTooLargeError(
-                f"a dialogue of {index + 1} turns and {byte_count} bytes exceeds the limit of "
-                f"{MAX_ENTRY_COUNT - 1} turns or {MAX_DIALOGUE_BYTES} bytes"
-            )
-        return await self._decide_index(index, payload, labels)
-
-    async def revoke(self, label: str) -> None:
-        """Refuse every `append` with `label`, unless the log gets a payload first."""
-        await self._decide_index(0, REVOCATION_PREFIX + label.encode(), [label])
-
-    async def delete(self) -> None:
-        """Decide a tombstone and purge the payloads, also if the log is empty."""
-        await self._run_operation(self._proposer.delete)
-
-    async def delete_if_length(self, length: int) -> bool:
-        """Delete the log unless slot `length` gets a payload first. Returns `is_deleted`."""
-        await self._decide_index(length, TOMBSTONE, ())
-        return self.is_deleted
-
-    async def _decide_index(self, index: int, payload: bytes, labels: Collection[str]) -> bool:
-        """A revocation that wins the slot moves index 0 to the next one."""
-        while set(revoked_labels := self.revoked_labels).isdisjoint(labels):
-            is_own = await self._decide_slot(len(revoked_labels) + index, payload)
-            if len(self.revoked_labels) <= len(revoked_labels):
-                return is_own
-        return False
-
-    async def _decide_slot(self, index: int, payload: bytes) -> bool:
-        entries = self._get_snapshot().entries
-        if self.is_deleted:
-            return False
-        if not 0 <= index <= len(entries):
-            raise ValueError(f"index={index} is not in the range 0..{len(entries)}")
-        if index == len(entries):
-            await self._update_view(partial(self._shared.decide_slot, entries, payload))
-        if self.is_deleted:
-            return False
-        decided = self._get_snapshot().entries[index : index + 1]
-        if not decided or decided[0].parent_digest != get_last_digest(entries[:index]):
-            raise HistoryLostError
-        return decided[0].payload == payload
-
-    def _run_operation(self, operation: Operation) -> Awaitable[bool]:
-        return self._update_view(partial(self._shared.run_operation, operation))
-
-    async def _update_view(
-        self, run_with_timeout: Callable[[float], Awaitable[LogSnapshot]]
-    ) -> bool:
-        previous = self._get_snapshot()
-        snapshot = await run_with_timeout(OPERATION_TIMEOUT_S)
-        while not self._shared.is_valid(snapshot):
-            if not snapshot.is_deleted:
-                raise HistoryLostError
-            # Some tombstones have expired during the operation, and this one may be among them.
-            snapshot = await self._shared.run_operation(self._proposer.read, OPERATION_TIMEOUT_S)
-        self._snapshot = current = max(self._snapshot, snapshot, key=lambda item: item.sequence)
-        has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
-        return has_same_entries and previous.is_deleted == current.is_deleted
-
-    def _get_snapshot(self) -> LogSnapshot:
-        return self._snapshot if self._shared.is_valid(self._snapshot) else EMPTY_SNAPSHOT
-
-    def _create_history_token(self, entries: list[Entry]) -> HistoryToken:
-        recovery_version = self._environment.shard_map.get_recovery_version()
-        return HistoryToken(len(entries), get_last_digest(entries), recovery_version)
 
 
 class TurnLog:
@@ -346,6 +186,7 @@ class TurnLog:
             moving_shards=shard_map.count_moving_shards(),
             target_nodes=list(shard_map.target_nodes),
             healing_error=self._healer.refusal,
+            is_expiry_blocked=self._expirer.is_blocked,
         )
 
     def get_recovery_version(self) -> int:
@@ -390,7 +231,7 @@ class TurnLog:
         while page := await self._worker.list_last_entries(after_id):
             after_id, page_s = page[-1][0], time.monotonic() - start_s
             for _, key, entries in page:
-                if entries and not (key.startswith(SHARD_MAP_KEY) or _is_revocation(entries[-1])):
+                if entries and not (key.startswith(SHARD_MAP_KEY) or is_revocation(entries[-1])):
                     yield key, entries[-1].payload
             await asyncio.sleep(min(SCAN_PAGE_INTERVAL_S, page_s))
             start_s = time.monotonic()

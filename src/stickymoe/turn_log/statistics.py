@@ -27,6 +27,8 @@ class LogStatistics(msgspec.Struct, frozen=True, kw_only=True):
     target_nodes: list[str] = []
     """The nodes that should hold shards. Healing may have replaced some until they return."""
     healing_error: str | None = None
+    is_expiry_blocked: bool = False
+    """A period of tombstones is over, but cannot end. Only the node that ends them reports it."""
 
     @property
     def disk_state(self) -> str | None:

@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 MIN_POLL_INTERVAL_S = 1.0
 MAX_POLL_INTERVAL_S = 600.0
+MAX_RETRY_INTERVAL_S = 10.0
 KEYS_PER_ERASURE = 64
 
 
@@ -25,6 +26,7 @@ class TombstoneExpirer:
     """The first live member of the map's log ends the periods. A second one does no harm."""
 
     def __init__(self, environment: Environment, membership: Membership, lifetime_s: float) -> None:
+        self.is_blocked = False
         self._environment = environment
         self._membership = membership
         self._lifetime_s = lifetime_s
@@ -34,7 +36,8 @@ class TombstoneExpirer:
 
     async def advance_periodically(self, fetch_time: Callable[[], Awaitable[float]]) -> None:
         while True:
-            await asyncio.sleep(self._interval_s)
+            retry_interval_s = min(self._interval_s, MAX_RETRY_INTERVAL_S)
+            await asyncio.sleep(retry_interval_s if self.is_blocked else self._interval_s)
             async with contain_failure("expire tombstones"):
                 with suppress(UnavailableError, TimeoutError):
                     async with asyncio.timeout(REBALANCE_STEP_TIMEOUT_S):
@@ -43,13 +46,15 @@ class TombstoneExpirer:
     async def _advance_if_due(self, fetch_time: Callable[[], Awaitable[float]]) -> None:
         environment, shard_map = self._environment, self._environment.shard_map
         members = filter(self._membership.is_alive, shard_map.get_members(shard_map.log_key))
-        if next(members, None) != environment.name:
-            return
-        time_s = await fetch_time()
-        if is_period_over(shard_map, time_s, self._lifetime_s) and not await advance_period(
-            environment, time_s, self._lifetime_s
-        ):
+        is_blocked = False
+        if next(members, None) == environment.name:
+            time_s = await fetch_time()
+            if is_period_over(shard_map, time_s, self._lifetime_s):
+                await advance_period(environment, time_s, self._lifetime_s)
+                is_blocked = environment.shard_map.period == shard_map.period
+        if is_blocked and not self.is_blocked:
             logger.info("tombstone expiry waits until every log replica votes and no shard moves")
+        self.is_blocked = is_blocked
 
     async def erase_periodically(self) -> None:
         while True:

@@ -71,6 +71,24 @@ async def test_tombstone_lasts_its_lifetime_and_then_leaves_every_disk(tmp_path,
         assert [turn.message for turn in (await node.client.get_dialogue("a")).turns] == ["second"]
 
 
+async def test_status_shows_that_tombstones_wait_for_a_replica(tmp_path, monkeypatch):
+    monkeypatch.setattr(tombstone_expirer, "MIN_POLL_INTERVAL_S", 0.1)
+    topology = create_nearest_home_topology(3, tombstone_days=3 / SECONDS_PER_DAY)
+    async with run_dialogue_cluster(tmp_path, topology) as cluster:
+        absent, *others = cluster.nodes
+
+        def is_blocked():
+            return any(node.log.get_statistics().is_expiry_blocked for node in others)
+
+        absent.set_isolated(True)
+        await wait_until(is_blocked)
+        period = others[0].log.shard_map.period
+
+        absent.set_isolated(False)
+
+        await wait_until(lambda: others[0].log.shard_map.period > period and not is_blocked())
+
+
 async def test_reused_id_is_listed_and_erased_with_its_caches(cluster):
     first, second, *_ = nodes = cluster.nodes
     for message in ("first", "second", "third"):
