@@ -6,6 +6,7 @@ import os
 import pytest
 
 from stickymoe.cluster.process import limit_blas_threads
+from stickymoe.timeouts import Timeouts
 from tests.support.cpus import lease_cpus
 from tests.support.file_order import compute_sort_key
 from tests.support.ports import open_port_scope
@@ -19,6 +20,12 @@ limit_blas_threads()
 def port_scope():
     with open_port_scope():
         yield
+
+
+@pytest.fixture
+def timeouts():
+    """Shared by the in-process nodes of one test, which may change its fields at any time."""
+    return Timeouts()
 
 
 @pytest.fixture

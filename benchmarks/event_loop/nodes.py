@@ -11,7 +11,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.event_loop.profiler import start_sampling
-from stickymoe import node, ticks
+from stickymoe import node, node_core, ticks
 from stickymoe.api.entry_process import GC_ALLOCATION_THRESHOLD
 from stickymoe.cli.serve import fork_entry_processes
 from stickymoe.config.files import write_json_file
@@ -105,7 +105,7 @@ async def refuse_copy(*_arguments, **_options):
 
 async def serve_timed_nodes(configs, pipe):
     """Send the first node's shard map once all nodes are ready, and then serve until killed."""
-    cluster = SimpleNamespace(session=None)
+    cluster = SimpleNamespace(session=None, timeouts=None)
     nodes = [dialogue_cluster.DialogueNode(config, cluster) for config in configs]
     await asyncio.gather(*(item.start() for item in nodes))
     while any(item.log.catching_up_shards or item.dialogues.describe_outage() for item in nodes):
@@ -135,7 +135,7 @@ def run_real_node(config, cpu_ids, entry_process_count, profile_path=None):
     os.sched_setaffinity(0, cpu_ids)
     random.seed()
     write_json_file(config.api_keys_file, dialogue_cluster.API_KEYS)
-    node.TurnLog = lambda *arguments, is_joining: TurnLog(*arguments)
+    node_core.TurnLog = lambda *arguments, is_joining: TurnLog(*arguments)
     node.ClusterIdChecker.check_until_confirmed = skip_check
     Neighborhood.find_backup_sites = lambda _: ()  # The timed nodes have no experts.
     siblings = {"homes-0": "homes-1", "homes-1": "homes-0"}

@@ -9,7 +9,6 @@ import pytest
 from yarl import URL
 
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
-from stickymoe.dialogues.home import aborted_turns
 from stickymoe.dialogues.storage import user_index
 from stickymoe.dialogues.storage.user_index import UserIndex, build_user_keys
 from stickymoe.errors import (
@@ -206,8 +205,8 @@ async def test_erasure_discards_a_paused_first_turn(cluster, entry_index):
     assert not home.engine.caches
 
 
-async def test_turn_that_no_erasure_would_find_keeps_no_cache(cluster, monkeypatch):
-    monkeypatch.setattr(aborted_turns, "UNSAVED_CACHE_TTL_S", 3600)
+async def test_turn_that_no_erasure_would_find_keeps_no_cache(cluster, monkeypatch, timeouts):
+    timeouts.dialogues.unsaved_cache_ttl_s = 3600
     monkeypatch.setattr(UserIndex, "add_dialogue", lambda *_: asyncio.Event().wait())
     home = cluster.nodes[0]
     home.engine.token_limit = 3

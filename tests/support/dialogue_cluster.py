@@ -3,27 +3,26 @@
 import asyncio
 import contextlib
 import math
+import time
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.api.entry_group import EntryGroup
 from stickymoe.capacity.selection import MIN_SATURATION
 from stickymoe.client import NodeClient, create_session
 from stickymoe.config.api_keys import ApiKeys, Tenant, hash_key
 from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.dialogues.balancing.balancer import LOAD_TOPIC
-from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.model.chat_input import to_chat_input
 from stickymoe.model.prompt import encode_messages
 from stickymoe.model.registry import load_model
 from stickymoe.model.sampling import SamplingParams
+from stickymoe.node_core import Inference, NodeCore
 from stickymoe.schema import TurnRequest
-from stickymoe.transport.membership.service import Membership
+from stickymoe.tasks import stop_on_failure
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.service import TurnLog
 from tests.support.channels import EncodingChannel
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.fake_engine import FakeEngine, compute_reply
@@ -144,6 +143,7 @@ class DialogueNode:
             needs_prefill_peers=False, meets_slo=True, cohort_token_gap_s=0.07
         )
         self.is_running = False
+        self.clock_offset_s = 0.0
         self._cluster = cluster
         self.client = self.connect("alice")
         self.admin = self.connect("admin")
@@ -171,6 +171,9 @@ class DialogueNode:
         request = TurnRequest(message=message, **({"max_tokens": 12} | fields))
         return StreamedTurn(self.connect(key), dialogue_id, index, request)
 
+    def read_clock(self):
+        return time.time() + self.clock_offset_s
+
     def is_ready(self):
         return self.forecast is not None
 
@@ -186,25 +189,24 @@ class DialogueNode:
         self.caches = FakeLocalCaches(self.engine)
         self.copier = FakeCopier(self, self._cluster)
         link_states = entry_processes and entry_processes.link_states
-        self.transport = Transport(self.config, MODEL.fingerprint, link_states)
-        self.membership = Membership(self.transport)
-        self.log = TurnLog(self.config, self.transport, self.membership)
-        services = (self.transport, self.membership, self.log)
-        self.dialogues = DialogueLayer(
-            MODEL, *services, self.engine, lambda: self.forecast, self.copier, self.caches
+        timeouts = self._cluster.timeouts
+        self.transport = Transport(self.config, MODEL.fingerprint, link_states, timeouts)
+        inference = Inference(self.engine, lambda: self.forecast, self.copier, self.caches)
+        self._core = core = NodeCore(
+            MODEL, self.transport, lambda _: inference, self, self.read_clock, is_joining=False
         )
+        self.membership, self.log = core.membership, core.turn_log
+        self.dialogues, self.entries = core.dialogues, core.entries
         self.engine.caches.update(recovered_caches)
-        self.entries = EntryGroup(self.transport, self.dialogues, self)
         if entry_processes:
             await self.entries.add_processes(entry_processes.sockets, MODEL.fingerprint)
         else:
             entry = self.entries.add_local_entry(MODEL, self.channel_type)
             self.entry, self.server, self.key_store = entry.dialogues, entry.server, entry.key_store
-        for service in services:
-            await service.start()
+        self._exit_stack = contextlib.AsyncExitStack()
+        services = (self.transport, self.membership, self.log)
+        await core.start_services(services, self._exit_stack, asyncio.Event())
         await self.entries.start_listening()
-        self._background_task = asyncio.create_task(self.dialogues.run_background_tasks())
-        self._purger_task = asyncio.create_task(self.dialogues.purger.purge_deleted_caches())
         self.is_running = True
 
     async def stop(self, is_graceful=False):
@@ -218,15 +220,13 @@ class DialogueNode:
         await self.entries.finish_turns()
         await self.entries.close()
         self.is_running = False
-        for service in (self.membership, self.transport, self.log):
-            await service.close()
-        assert self._background_task.cancel(), self._background_task.exception()
-        assert self._purger_task.cancel(), self._purger_task.exception()
+        async with self._exit_stack:
+            self._core.raise_background_error()
 
 
 class DialogueCluster:
-    def __init__(self, configs, session):
-        self.session = session
+    def __init__(self, configs, session, timeouts):
+        self.session, self.timeouts = session, timeouts
         self.nodes = [DialogueNode(config, self) for config in configs]
 
     def get_node(self, site):
@@ -270,24 +270,25 @@ class DialogueCluster:
 
 
 @contextlib.asynccontextmanager
-async def run_dialogue_cluster(root, topology=None):
+async def run_dialogue_cluster(root, topology=None, timeouts=None):
     async with create_session() as session:
-        cluster = DialogueCluster(create_node_configs(root, topology), session)
+        cluster = DialogueCluster(create_node_configs(root, topology), session, timeouts)
         description = replace(load_cluster_file(root), api_key="alice", admin_key="admin")
         write_json_file(root / CLUSTER_FILE_NAME, description)
         try:
-            await asyncio.gather(*(node.start() for node in cluster.nodes))
-            await cluster.wait_until_converged()
-            yield cluster
+            with stop_on_failure(asyncio.Event(), lambda: True):  # For essential tasks.
+                await asyncio.gather(*(node.start() for node in cluster.nodes))
+                await cluster.wait_until_converged()
+                yield cluster
         finally:
             await session.close()
             await asyncio.gather(*(node.stop() for node in cluster.nodes))
 
 
 @pytest.fixture
-async def cluster(tmp_path, caplog):
+async def cluster(tmp_path, caplog, timeouts):
     """Three sites. Fails the test if a node logs an error, for example from a callback."""
-    async with run_dialogue_cluster(tmp_path, create_topology(3)) as running_cluster:
+    async with run_dialogue_cluster(tmp_path, create_topology(3), timeouts) as running_cluster:
         yield running_cluster
     assert not [record for record in caplog.get_records("call") if record.levelname == "ERROR"]
 

@@ -20,6 +20,8 @@ def compute_reply(context_ids, sampling):
 
 
 class FakeGeneration:
+    repeated_token_count = 0
+
     def __init__(self, cache_key, generate):
         self.cache_key = cache_key
         self.stop_token_count = None

@@ -19,14 +19,14 @@ WAIT_TIMEOUT_S = 60
 
 
 class LogNode:
-    def __init__(self, config):
-        self.config = config
+    def __init__(self, config, timeouts):
+        self.config, self.timeouts = config, timeouts
         self.name = config.name
         self.site = config.address.site
         self.log = None
 
     async def start(self, fingerprint=FINGERPRINT, **options):
-        self.transport = Transport(self.config, fingerprint)
+        self.transport = Transport(self.config, fingerprint, timeouts=self.timeouts)
         self.membership = Membership(self.transport)
         self.log = TurnLog(self.config, self.transport, self.membership, **options)
         await self.transport.start()
@@ -84,8 +84,8 @@ class LogNode:
 
 
 class LogCluster:
-    def __init__(self, configs):
-        self.nodes = [LogNode(config) for config in configs]
+    def __init__(self, configs, timeouts=None):
+        self.nodes = [LogNode(config, timeouts) for config in configs]
 
     async def start(self):
         await asyncio.gather(*(node.start() for node in self.nodes))
@@ -104,7 +104,7 @@ class LogCluster:
         """Isolate `node`, which keeps running, and return its caught-up successor."""
         self.isolate_node(node)
         node.release_address()
-        successor = LogNode(replace(node.config, data_dir=data_directory))
+        successor = LogNode(replace(node.config, data_dir=data_directory), node.timeouts)
         self.nodes.append(successor)
         await successor.start()
         await self.wait_until_caught_up()

@@ -1,18 +1,17 @@
 import pytest
 
-from stickymoe.turn_log import scrubber, synchronizer
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster
 
 
 @pytest.fixture
-async def stopped_cluster(tmp_path, monkeypatch):
+async def stopped_cluster(tmp_path, timeouts):
     """Five single-node sites."""
-    monkeypatch.setattr(synchronizer, "REPAIR_INTERVAL_S", 0.2)
-    monkeypatch.setattr(scrubber, "REPAIR_INTERVAL_S", 0.05)
-    monkeypatch.setattr(scrubber, "SCAN_PAUSE_S", 0.1)
+    timeouts.log.sync_interval_s = 0.2
+    timeouts.log.repair_interval_s = 0.05
+    timeouts.log.scan_pause_s = 0.1
     cluster = LogCluster(
-        create_node_configs(tmp_path, create_topology(site_count=5, log_shards=1024))
+        create_node_configs(tmp_path, create_topology(site_count=5, log_shards=1024)), timeouts
     )
     yield cluster
     await cluster.stop()

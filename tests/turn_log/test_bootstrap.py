@@ -5,7 +5,6 @@ from contextlib import closing
 
 import pytest
 
-from stickymoe.turn_log import recovery_service, synchronizer
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_node_configs, create_topology
@@ -16,9 +15,11 @@ from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("has_surviving_map", [False, True])
-async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_surviving_map):
-    monkeypatch.setattr(recovery_service, "POLL_INTERVAL_S", 0.05)
-    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
+async def test_empty_nodes_wait_for_every_other_node(
+    tmp_path, monkeypatch, timeouts, has_surviving_map
+):
+    timeouts.log.recovery_poll_interval_s = 0.05
+    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)), timeouts)
     cluster.retry_progress_requests(monkeypatch)
     first, second, last = cluster.nodes
     try:
@@ -38,10 +39,12 @@ async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_
         await cluster.stop()
 
 
-async def test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up(tmp_path, monkeypatch):
-    """START_TIMEOUT_S must end neither wait."""
-    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 3600)
-    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
+async def test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up(
+    tmp_path, monkeypatch, timeouts
+):
+    """`sync_start_s` must end neither wait."""
+    timeouts.log.sync_start_s = 3600
+    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)), timeouts)
     cluster.retry_progress_requests(monkeypatch)
     first, second, last = cluster.nodes
     try:

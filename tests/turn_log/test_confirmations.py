@@ -6,7 +6,6 @@ import threading
 import pytest
 
 from stickymoe.errors import BusyError
-from stickymoe.turn_log import job_queue, node_environment
 from stickymoe.turn_log.core.messages import Accept, Read
 from stickymoe.turn_log.core.records import ROOT_DIGEST, Ballot, create_entry
 from stickymoe.turn_log.core.replica import Replica
@@ -52,9 +51,11 @@ def record_calls(monkeypatch, node, request_type=Read, silent_count=0):
     return names
 
 
-async def test_append_asks_only_a_quorum_and_reaches_all_without_repair(home_view, monkeypatch):
+async def test_append_asks_only_a_quorum_and_reaches_all_without_repair(
+    home_view, monkeypatch, timeouts
+):
     home, view, replicas = home_view
-    monkeypatch.setattr(node_environment, "ACCEPT_HEDGE_MARGIN_S", 3600)
+    timeouts.log.accept_hedge_margin_s = 3600
     monkeypatch.setattr(Replica, "merge_suffixes", lambda *_: None)
     names = record_calls(monkeypatch, home, Accept)
 
@@ -84,9 +85,9 @@ async def test_append_does_not_wait_for_a_silent_replica(home_view, monkeypatch)
     assert set(view.saved_on) == {node.site for node in replicas if node.name != names[0]}
 
 
-async def test_confirmation_asks_only_a_quorum(home_view, monkeypatch):
+async def test_confirmation_asks_only_a_quorum(home_view, monkeypatch, timeouts):
     home, view, _ = home_view
-    monkeypatch.setattr(node_environment, "READ_HEDGE_MARGIN_S", 3600)
+    timeouts.log.read_hedge_margin_s = 3600
     names = record_calls(monkeypatch, home)
 
     assert await view.take_over()
@@ -117,9 +118,9 @@ async def test_confirmation_needs_no_disk_but_sees_a_later_turn(home_view, block
     assert not any(job.done() for job in jobs)
 
 
-async def test_read_behind_a_late_queue_gets_busy(cluster, block_disks, monkeypatch):
+async def test_read_behind_a_late_queue_gets_busy(cluster, block_disks, timeouts):
     replicas = cluster.get_replicas(KEY)
-    monkeypatch.setattr(job_queue, "MAX_QUEUE_DELAY_S", 0)
+    timeouts.log.job_queue_s = 0
     block_disks(replicas)
     await wait_until(lambda: all(node.log._worker.queue for node in replicas))
 

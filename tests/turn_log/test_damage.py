@@ -131,12 +131,14 @@ async def hide_head(node):
 
 
 @pytest.mark.parametrize("inject_damage", [damage_unreplicated_entry, damage_head, hide_head])
-async def test_lost_write_affects_one_key_until_every_peer_is_back(cluster, inject_damage):
+async def test_lost_write_affects_one_key_until_every_peer_is_back(
+    cluster, inject_damage, timeouts
+):
     damaged, intact, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
     await stopped.stop()
     await inject_damage(damaged)
     await wait_until(lambda: damaged.log.catching_up_shards == 1)
-    await asyncio.sleep(4 * scrubber.REPAIR_INTERVAL_S)
+    await asyncio.sleep(4 * timeouts.log.repair_interval_s)
 
     await intact.append_payloads(find_keys_with_same_replicas(cluster)[0], [b"available"])
     with pytest.raises(UnavailableError, match="no quorum"):
@@ -167,8 +169,10 @@ async def test_failed_copy_is_repeated(cluster, caplog, monkeypatch, is_restarte
     assert not (node.config.data_dir / COPY_FILE_NAME).exists()
 
 
-async def test_copy_keeps_the_writes_acknowledged_while_it_runs(cluster, caplog, monkeypatch):
-    monkeypatch.setattr(scrubber, "TIME_SLICE_S", 0)
+async def test_copy_keeps_the_writes_acknowledged_while_it_runs(
+    cluster, caplog, monkeypatch, timeouts
+):
+    timeouts.log.scan_slice_s = 0
     monkeypatch.setattr(scrubber, "BUCKETS_PER_COMMIT", 4)
     node, writer, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
     keys, rng = find_keys_with_same_replicas(cluster), random.Random(0)
@@ -187,8 +191,8 @@ async def test_copy_keeps_the_writes_acknowledged_while_it_runs(cluster, caplog,
 
 
 @pytest.mark.parametrize("seed", range(6))
-async def test_random_damage_is_found_at_start_and_repaired(cluster, monkeypatch, seed):
-    monkeypatch.setattr(scrubber, "SCAN_PAUSE_S", 3600)
+async def test_random_damage_is_found_at_start_and_repaired(cluster, timeouts, seed):
+    timeouts.log.scan_pause_s = 3600
     rng, node = random.Random(seed), cluster.get_replicas(KEY)[0]
     logs = {
         key: [rng.randbytes(rng.randint(1, 5000)) for _ in range(3)]

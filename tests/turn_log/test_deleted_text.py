@@ -7,7 +7,6 @@ from unittest.mock import AsyncMock
 import pytest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log import moved_shards, quarantine_eraser, tombstone_sweeper
 from stickymoe.turn_log.core.expiry import advance_period
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.replica import Replica
@@ -19,9 +18,9 @@ KEY = "tenant/dialogue"
 
 
 @pytest.fixture(autouse=True)
-def shorten_intervals(monkeypatch):
-    monkeypatch.setattr(tombstone_sweeper, "SWEEP_INTERVAL_S", 0.1)
-    monkeypatch.setattr(moved_shards, "POLL_INTERVAL_S", 0.1)
+def shorten_intervals(timeouts):
+    timeouts.log.sweep_interval_s = 0.1
+    timeouts.log.moved_shard_interval_s = 0.1
 
 
 @pytest.mark.parametrize("restarts_cluster", [False, True])
@@ -73,9 +72,9 @@ async def test_deletion_overtakes_the_erasure_at_a_former_holder(cluster, monkey
 
 @pytest.mark.parametrize("is_same_directory", [True, False])
 async def test_old_copy_is_erased_although_the_tombstone_has_expired(
-    cluster, tmp_path, monkeypatch, is_same_directory
+    cluster, tmp_path, timeouts, is_same_directory
 ):
-    monkeypatch.setattr(quarantine_eraser, "PASS_INTERVAL_S", 0.05)
+    timeouts.log.quarantine_interval_s = 0.05
     key, text = "tenant/expired", b"text of an expired deletion"
     node, peer, _ = replicas = cluster.get_replicas(key)
     view = await peer.append_payloads(key, [text])

@@ -50,14 +50,18 @@ class Workload:
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_salvage_erases_deleted_text_from_both_files_and_keeps_all_other_turns(log_file, seed):
+def test_salvage_erases_deleted_text_from_both_files_and_keeps_all_other_turns(
+    log_file, seed, timeouts
+):
     with closing(log_file.open_store()) as store:
         workload, copies, deleted_text = Workload(store, seed, key_count=150), [], None
         worker = SimpleNamespace(
             install_copy=lambda copy: copies.append(dump_logs(copy, workload.keys))
         )
 
-        for step_index, _ in enumerate(Scrubber(None, worker, log_file)._salvage_store(store)):
+        for step_index, _ in enumerate(
+            Scrubber(SimpleNamespace(timeouts=timeouts.log), worker, log_file)._salvage_store(store)
+        ):
             if deleted_text:
                 assert not read_file_bytes(log_file.path.parent).count(deleted_text)
             deleted_text = workload.change_store() if step_index % 30 == 0 else None

@@ -2,7 +2,6 @@
 
 import pytest
 
-from stickymoe.turn_log import abstentions
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from stickymoe.turn_log.disk_space import can_take_share
 from stickymoe.turn_log.statistics import DiskSpace
@@ -16,12 +15,12 @@ TIMEOUT_S = 180
 
 
 @pytest.fixture
-async def create_cluster(tmp_path):
+async def create_cluster(tmp_path, timeouts):
     clusters = []
 
     async def create_cluster(site_count):
         topology = create_topology(site_count, replace_after_s=3, log_shards=32)
-        clusters.append(cluster := LogCluster(create_node_configs(tmp_path, topology)))
+        clusters.append(cluster := LogCluster(create_node_configs(tmp_path, topology), timeouts))
         await cluster.start()
         await cluster.wait_until_caught_up()
         await append_turns(cluster.nodes[0], b"first")
@@ -87,8 +86,8 @@ async def test_replaced_node_returns_but_a_retired_one_does_not(create_cluster):
     await assert_turns(replaced, [b"first"])
 
 
-async def test_node_that_cannot_write_is_replaced(create_cluster, monkeypatch):
-    monkeypatch.setattr(abstentions, "MIN_DURATION_S", 0)
+async def test_node_that_cannot_write_is_replaced(create_cluster, timeouts):
+    timeouts.log.abstention_delay_s = 0
     failed, *others = (await create_cluster(4)).nodes
 
     (failed.config.data_dir / LOG_FILE_NAME).unlink()

@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack, suppress
 import pytest
 
 from stickymoe.errors import BusyError
-from stickymoe.turn_log import dialogue_log, node_environment, transfer_limiter
+from stickymoe.turn_log import transfer_limiter
 from stickymoe.turn_log.core.messages import (
     RESPONSE_TYPES,
     Accept,
@@ -86,11 +86,11 @@ async def test_retry_resumes_an_interrupted_transfer(reader):
     assert reader.byte_count == sum(map(len, PAYLOADS))
 
 
-async def test_transfer_time_does_not_count_as_a_missing_quorum(reader, monkeypatch):
+async def test_transfer_time_does_not_count_as_a_missing_quorum(reader, timeouts):
     reader.held_index = 3
     first_read = asyncio.create_task(reader.node.read_dialogue(KEY))
     await wait_until(lambda: reader.held_count)
-    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", 0.01)
+    timeouts.log.operation_s = 0.01
     second_read = asyncio.create_task(reader.node.read_dialogue(KEY))
 
     finished, _ = await asyncio.wait([second_read], timeout=0.2)
@@ -101,10 +101,10 @@ async def test_transfer_time_does_not_count_as_a_missing_quorum(reader, monkeypa
     assert (await first_read).payloads == PAYLOADS
 
 
-async def test_large_read_beyond_the_limit_gets_busy(reader, monkeypatch):
+async def test_large_read_beyond_the_limit_gets_busy(reader, monkeypatch, timeouts):
     monkeypatch.setattr(transfer_limiter, "MAX_LARGE_READS_PER_TENANT", 0)
-    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
-    reader.node.log._environment.transfers = transfer_limiter.TransferLimiter()
+    timeouts.log.transfer_queue_s = 0.01
+    reader.node.log._environment.transfers = transfer_limiter.TransferLimiter(timeouts.log)
 
     with pytest.raises(BusyError, match="reads of large dialogues") as error:
         await reader.node.read_dialogue(KEY)
@@ -125,7 +125,7 @@ async def test_large_accept_that_no_quorum_needs_is_cancelled(cluster, monkeypat
     await wait_until(endless_transfer.cancelled)
 
 
-async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
+async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch, timeouts):
     node = cluster.get_replicas(KEY)[0]
     await store_payloads(cluster)
     await node.wipe_disk()
@@ -133,7 +133,7 @@ async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
 
     async def serve_slowly(log, peer, request):
         if isinstance(request, ListHeads | Fetch):
-            await asyncio.sleep(node_environment.CALL_TIMEOUT_S + 0.1)
+            await asyncio.sleep(timeouts.log.call_s + 0.1)
         return await run_request(log, peer, request)
 
     monkeypatch.setattr(RequestServer, "_run_peer_request", serve_slowly)
@@ -143,21 +143,21 @@ async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
 
 
 @pytest.mark.parametrize("request_type", [Register, GetReport, ExchangeMaps])
-async def test_message_about_every_shard_has_no_fixed_timeout(cluster, monkeypatch, request_type):
+async def test_message_about_every_shard_has_no_fixed_timeout(cluster, timeouts, request_type):
     """Up to 100 KB each, which takes 8 s at 0.1 Mbit/s."""
     node, peer, *_ = cluster.nodes
     environment = node.log._environment
     session = await environment.run_on_replica(Replica.begin_sync, peer.name, True)
     requests = [session.request, GetReport(), ExchangeMaps(environment.shard_map)]
     (request,) = (request for request in requests if isinstance(request, request_type))
-    monkeypatch.setattr(node_environment, "CALL_TIMEOUT_S", 0)
+    timeouts.log.call_s = 0
 
     assert isinstance(await environment.call(peer.name, request), RESPONSE_TYPES[request_type])
 
 
-async def test_fragmented_accept_has_no_fixed_timeout(cluster, monkeypatch):
+async def test_fragmented_accept_has_no_fixed_timeout(cluster, timeouts):
     view = await cluster.nodes[0].append_payloads(KEY, [b"first"])
-    monkeypatch.setattr(node_environment, "CALL_TIMEOUT_S", 0)
+    timeouts.log.call_s = 0
 
     assert await view.append(1, bytes(32 << 10))
 
@@ -184,9 +184,9 @@ async def test_pages_come_from_the_voter_with_the_faster_link(cluster, reader, m
     assert thin.name not in page_sources
 
 
-async def test_one_tenant_cannot_take_every_large_read(monkeypatch):
-    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
-    limiter = transfer_limiter.TransferLimiter()
+async def test_one_tenant_cannot_take_every_large_read(timeouts):
+    timeouts.log.transfer_queue_s = 0.01
+    limiter = transfer_limiter.TransferLimiter(timeouts.log)
 
     async with AsyncExitStack() as reads:
         with suppress(BusyError):
@@ -198,9 +198,9 @@ async def test_one_tenant_cannot_take_every_large_read(monkeypatch):
             await reads.enter_async_context(limiter.limit_large_reads("alice/dialogue"))
 
 
-async def test_second_large_read_of_a_tenant_gets_busy_at_the_node_limit(monkeypatch):
-    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
-    limiter = transfer_limiter.TransferLimiter()
+async def test_second_large_read_of_a_tenant_gets_busy_at_the_node_limit(timeouts):
+    timeouts.log.transfer_queue_s = 0.01
+    limiter = transfer_limiter.TransferLimiter(timeouts.log)
 
     async with AsyncExitStack() as reads:
         for index in range(transfer_limiter.MAX_LARGE_READS):

@@ -14,11 +14,8 @@ from msgspec.structs import replace
 from stickymoe.errors import LogQueueError, RetryableError, UnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log import (
-    address_checker,
-    dialogue_log,
     moved_shards,
     scrubber,
-    service,
     tombstone_sweeper,
     transfer_limiter,
 )
@@ -54,8 +51,8 @@ def expect_failure(topic):
 
 
 @pytest.fixture
-async def dialogue_cluster(tmp_path):
-    async with run_dialogue_cluster(tmp_path, create_topology(3)) as cluster:
+async def dialogue_cluster(tmp_path, timeouts):
+    async with run_dialogue_cluster(tmp_path, create_topology(3), timeouts) as cluster:
         yield cluster
 
 
@@ -106,7 +103,7 @@ async def test_replay_is_not_refused_during_large_reads_of_its_tenant(
 
 async def assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys):
     monkeypatch.setattr(entry_reader, "LARGE_READ_BYTES", 0)
-    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    dialogue_cluster.timeouts.log.transfer_queue_s = 0.01
     nodes, message = dialogue_cluster.nodes, random.Random(0).randbytes(5000).hex()
     async with AsyncExitStack() as reads:
         for node, key in product(nodes, keys):
@@ -125,7 +122,9 @@ async def assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys):
     assert replayed.reply == saved.reply
 
 
-async def test_large_append_without_a_quorum_fails_within_the_timeout(cluster, monkeypatch):
+async def test_large_append_without_a_quorum_fails_within_the_timeout(
+    cluster, monkeypatch, timeouts
+):
     slow_replica, *failed_replicas = replicas = cluster.get_replicas(KEY)
     home = next(node for node in cluster.nodes if node not in replicas)
     view = await home.append_payloads(KEY, [b"first"])
@@ -138,17 +137,19 @@ async def test_large_append_without_a_quorum_fails_within_the_timeout(cluster, m
         return asyncio.Future() if is_held else call_stream(peer, method, request, on_item)
 
     monkeypatch.setattr(home.transport, "call_stream", hold_transfer)
-    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", 1)
+    timeouts.log.operation_s = 1
     append = asyncio.create_task(view.append(1, bytes(2 * READ_PAGE_BYTES)))
 
-    finished, _ = await asyncio.wait([append], timeout=2 * service.OPERATION_TIMEOUT_S)
+    finished, _ = await asyncio.wait([append], timeout=2 * timeouts.log.operation_s)
 
     append.cancel()
-    assert finished, "the append outlasted twice OPERATION_TIMEOUT_S"
+    assert finished, "the append outlasted twice `operation_s`"
     assert isinstance(append.exception(), UnavailableError)
 
 
-async def test_large_append_does_not_wait_for_the_transfers_of_reads(cluster, monkeypatch):
+async def test_large_append_does_not_wait_for_the_transfers_of_reads(
+    cluster, monkeypatch, timeouts
+):
     replicas = cluster.get_replicas(KEY)
     home = next(node for node in cluster.nodes if node not in replicas)
     view = await home.append_payloads(KEY, [b"first"])
@@ -159,7 +160,7 @@ async def test_large_append_does_not_wait_for_the_transfers_of_reads(cluster, mo
         return asyncio.Future() if is_held else call_stream(peer, method, request, on_item)
 
     monkeypatch.setattr(home.transport, "call_stream", hold_reads)
-    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    timeouts.log.transfer_queue_s = 0.01
     for replica in replicas * transfer_limiter.MAX_CALLS_PER_NODE:
         environment.tasks.spawn_task(environment.call(replica.name, ReadEntries("other", 0)))
 
@@ -170,7 +171,9 @@ async def test_large_append_does_not_wait_for_the_transfers_of_reads(cluster, mo
     assert outcome is True
 
 
-async def test_interrupted_deletion_completes_before_the_first_scan_ends(cluster, monkeypatch):
+async def test_interrupted_deletion_completes_before_the_first_scan_ends(
+    cluster, monkeypatch, timeouts
+):
     replicas = cluster.get_replicas(KEY)
     for key in list_keys_of_same_shard(2):
         await store_payload(replicas, key, b"older")
@@ -184,11 +187,11 @@ async def test_interrupted_deletion_completes_before_the_first_scan_ends(cluster
         await wait_until_replicated(replicas, KEY, [TEXT, TOMBSTONE])
         await cluster.stop()
     # The scan pauses after each key, so that the older keys take as long as a large log.
-    monkeypatch.setattr(scrubber, "TIME_SLICE_S", 0)
+    timeouts.log.scan_slice_s = 0
     monkeypatch.setattr(scrubber, "URGENT_DUTY_CYCLE", 1e-9)
-    monkeypatch.setattr(scrubber, "SCAN_PAUSE_S", 600)
-    monkeypatch.setattr(scrubber, "START_TIMEOUT_S", 0)
-    monkeypatch.setattr(tombstone_sweeper, "SWEEP_INTERVAL_S", ERASURE_INTERVAL_S)
+    timeouts.log.scan_pause_s = 600
+    timeouts.log.scan_start_s = 0
+    timeouts.log.sweep_interval_s = ERASURE_INTERVAL_S
 
     await cluster.start()
     await cluster.wait_until_caught_up()
@@ -196,9 +199,11 @@ async def test_interrupted_deletion_completes_before_the_first_scan_ends(cluster
     await assert_text_is_erased(replicas)
 
 
-async def test_former_holder_erases_text_after_missing_many_purges(stopped_cluster, monkeypatch):
+async def test_former_holder_erases_text_after_missing_many_purges(
+    stopped_cluster, monkeypatch, timeouts
+):
     monkeypatch.setattr(moved_shards, "MAX_RECENT_PURGES", 2)
-    monkeypatch.setattr(moved_shards, "POLL_INTERVAL_S", ERASURE_INTERVAL_S)
+    timeouts.log.moved_shard_interval_s = ERASURE_INTERVAL_S
     await stopped_cluster.start()
     await stopped_cluster.wait_until_caught_up()
     client, former_holder, _ = replicas = stopped_cluster.get_replicas(KEY)
@@ -221,7 +226,7 @@ async def test_former_holder_erases_text_after_missing_many_purges(stopped_clust
 
 
 async def test_old_process_does_not_fence_a_successor_that_answers_late(
-    cluster, tmp_path, monkeypatch
+    cluster, tmp_path, monkeypatch, timeouts
 ):
     old, start_transport, response_delay_s = cluster.nodes[0], Transport.start, 0
     late_count = 0
@@ -242,7 +247,7 @@ async def test_old_process_does_not_fence_a_successor_that_answers_late(
         await old.start()
     old.release_address()
     monkeypatch.setattr(AddressChecker, "_serve_incarnation", serve_incarnation)
-    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"))
+    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"), old.timeouts)
     cluster.nodes.append(successor)
     await successor.start()
     await wait_until(lambda: not successor.log.catching_up_shards)
@@ -251,7 +256,7 @@ async def test_old_process_does_not_fence_a_successor_that_answers_late(
 
     # Only unanswered calls get the short timeout: an answered check includes a TLS handshake.
     with monkeypatch.context() as patch:
-        patch.setattr(address_checker, "ADDRESS_TIMEOUT_S", 0.05)
+        patch.setattr(timeouts.log, "address_check_s", 0.05)
         old.transport.set_blocked_sites([])
         await wait_until(lambda: late_count > 2 * len(cluster.nodes))
     assert (old.log.is_fenced, successor.log.is_fenced) == (False, False)
@@ -298,9 +303,9 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
     await assert_text_is_erased([node])
 
 
-async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeypatch):
+async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeypatch, timeouts):
     monkeypatch.setattr("stickymoe.turn_log.job_queue.MAX_QUEUED_JOBS", 0)
-    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", 1)
+    timeouts.log.operation_s = 1
 
     with pytest.raises(RetryableError) as error:
         await dialogue_cluster.nodes[0].put_turn("dialogue", 0)

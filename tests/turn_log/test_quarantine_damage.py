@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log import head_table, quarantine_eraser
+from stickymoe.turn_log import head_table
 from stickymoe.turn_log.data_directory import QUARANTINED_COPY_FILE_NAME
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from tests.support.log_histories import recover_cluster, start_joining_nodes
@@ -35,8 +35,8 @@ def destroy_root_page(path, table):
 
 
 @pytest.fixture(autouse=True)
-def shorten_passes(monkeypatch):
-    monkeypatch.setattr(quarantine_eraser, "PASS_INTERVAL_S", 0.05)
+def shorten_passes(timeouts):
+    timeouts.log.quarantine_interval_s = 0.05
 
 
 @pytest.fixture

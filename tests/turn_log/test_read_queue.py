@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from stickymoe.turn_log import dialogue_log, read_queue
+from stickymoe.turn_log import read_queue
 from stickymoe.turn_log.read_queue import ReadQueue
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.turn_log.test_open_limits import KEY, list_keys_of_same_shard
@@ -13,7 +13,7 @@ from tests.turn_log.test_open_limits import KEY, list_keys_of_same_shard
 MEMBERS = frozenset("abc")
 
 
-async def test_burst_has_a_bounded_number_of_vote_requests(cluster, monkeypatch):
+async def test_burst_has_a_bounded_number_of_vote_requests(cluster, monkeypatch, timeouts):
     node, pending_counts = cluster.nodes[0], [0]
     broadcast = node.log._environment.broadcast
 
@@ -25,8 +25,8 @@ async def test_burst_has_a_bounded_number_of_vote_requests(cluster, monkeypatch)
             pending_counts.append(pending_counts[-1] - 1)
 
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 4)
-    monkeypatch.setattr(read_queue, "MAX_SLOT_TIME_S", WAIT_TIMEOUT_S)
-    monkeypatch.setattr(node.log._environment, "reads", ReadQueue())
+    timeouts.log.read_slot_s = WAIT_TIMEOUT_S
+    monkeypatch.setattr(node.log._environment, "reads", ReadQueue(timeouts.log))
     monkeypatch.setattr(node.log._environment, "broadcast", count_broadcast)
     keys = [f"key-{index}" for index in range(100)]
 
@@ -35,10 +35,10 @@ async def test_burst_has_a_bounded_number_of_vote_requests(cluster, monkeypatch)
     assert max(pending_counts) == 4
 
 
-async def test_read_that_does_not_end_releases_its_slot(monkeypatch):
+async def test_read_that_does_not_end_releases_its_slot(monkeypatch, timeouts):
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 1)
-    monkeypatch.setattr(read_queue, "MAX_SLOT_TIME_S", 0.01)
-    queue = ReadQueue()
+    timeouts.log.read_slot_s = 0.01
+    queue = ReadQueue(timeouts.log)
 
     async with (
         asyncio.timeout(WAIT_TIMEOUT_S),
@@ -50,7 +50,9 @@ async def test_read_that_does_not_end_releases_its_slot(monkeypatch):
     assert queue._free_slot_count == 1
 
 
-async def test_read_does_not_wait_behind_the_reads_of_an_unavailable_shard(cluster, monkeypatch):
+async def test_read_does_not_wait_behind_the_reads_of_an_unavailable_shard(
+    cluster, monkeypatch, timeouts
+):
     node, started_keys = cluster.nodes[0], []
     environment, failed_replicas = node.log._environment, cluster.get_replicas(KEY)
     broadcast, keys = environment.broadcast, (f"key-{index}" for index in count())
@@ -62,9 +64,9 @@ async def test_read_does_not_wait_behind_the_reads_of_an_unavailable_shard(clust
         return asyncio.Future() if key in blocked_keys else broadcast(requests, is_sufficient)
 
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 1)
-    monkeypatch.setattr(read_queue, "MAX_SLOT_TIME_S", 0.01)
-    monkeypatch.setattr(dialogue_log, "OPERATION_TIMEOUT_S", WAIT_TIMEOUT_S)
-    monkeypatch.setattr(environment, "reads", ReadQueue())
+    timeouts.log.read_slot_s = 0.01
+    timeouts.log.operation_s = WAIT_TIMEOUT_S
+    monkeypatch.setattr(environment, "reads", ReadQueue(timeouts.log))
     monkeypatch.setattr(environment, "broadcast", block_broadcast)
     reads = [asyncio.create_task(node.read_dialogue(key)) for key in (*blocked_keys, available_key)]
 
@@ -76,10 +78,10 @@ async def test_read_does_not_wait_behind_the_reads_of_an_unavailable_shard(clust
 
 
 @pytest.mark.parametrize("is_slot_granted", [False, True])
-async def test_cancelled_waiter_leaks_no_slot(monkeypatch, is_slot_granted):
+async def test_cancelled_waiter_leaks_no_slot(monkeypatch, timeouts, is_slot_granted):
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 1)
-    monkeypatch.setattr(read_queue, "MAX_SLOT_TIME_S", WAIT_TIMEOUT_S)
-    queue = ReadQueue()
+    timeouts.log.read_slot_s = WAIT_TIMEOUT_S
+    queue = ReadQueue(timeouts.log)
 
     async def use_slot():
         async with queue.acquire_slot(MEMBERS):

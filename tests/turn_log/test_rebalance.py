@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log import synchronizer
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.log_cluster import WAIT_TIMEOUT_S
@@ -185,10 +184,10 @@ async def test_retiring_too_many_sites_is_refused(cluster):
         await cluster.nodes[0].log.rebalance_shards([node.site for node in cluster.nodes[:3]])
 
 
-async def test_node_with_another_first_map_never_votes(stopped_cluster, caplog, monkeypatch):
+async def test_node_with_another_first_map_never_votes(stopped_cluster, caplog, timeouts):
     *initial_nodes, incoming_node = stopped_cluster.nodes
     await bootstrap_cluster(initial_nodes)
-    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 1)
+    timeouts.log.sync_start_s = 1
 
     await incoming_node.start(is_joining=False)
 

@@ -6,7 +6,7 @@ import pytest
 
 from stickymoe.errors import UsageError
 from stickymoe.transport.rpc.methods import PeerUnavailableError
-from stickymoe.turn_log import recovery_service, scrubber
+from stickymoe.turn_log import scrubber
 from stickymoe.turn_log.core.recovery import messages
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from tests.support.log_histories import recover_cluster
@@ -92,7 +92,9 @@ def test_salvage_keeps_the_turns_before_a_lost_one(tmp_path, statement):
         assert [entry.payload for entry in store.get_entries(KEY, 0)] == PAYLOADS[:2]
 
 
-async def test_node_that_is_silent_during_the_commit_fails_no_recovery(cluster, monkeypatch):
+async def test_node_that_is_silent_during_the_commit_fails_no_recovery(
+    cluster, monkeypatch, timeouts
+):
     await save_on_all_replicas(cluster, KEY, PAYLOADS)
     coordinator, silent, *_ = cluster.nodes
     call_stream = coordinator.transport.call_stream
@@ -103,7 +105,7 @@ async def test_node_that_is_silent_during_the_commit_fails_no_recovery(cluster, 
         return await call_stream(node, method, request, on_item)
 
     monkeypatch.setattr(coordinator.transport, "call_stream", drop_commit)
-    monkeypatch.setattr(recovery_service, "RECONNECT_TIMEOUT_S", 0)
+    timeouts.log.recovery_reconnect_s = 0
     recovery = coordinator.log.recovery.create_recovery()
     await recovery.run_phases()
 

@@ -65,7 +65,9 @@ async def test_two_successors_wait_and_an_original_directory_restores_every_turn
     *old_nodes, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
     successors = []
     for node in old_nodes:
-        successors.append(LogNode(replace(node.config, data_dir=tmp_path / f"new-{node.name}")))
+        successors.append(
+            LogNode(replace(node.config, data_dir=tmp_path / f"new-{node.name}"), node.timeouts)
+        )
         if is_copy:
             await node.stop()
             shutil.copytree(node.config.data_dir, successors[-1].config.data_dir)
@@ -96,7 +98,9 @@ async def test_two_successors_wait_and_an_original_directory_restores_every_turn
 async def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other(cluster, tmp_path):
     former, wiped, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
     await former.stop()
-    cluster.nodes.append(moved := LogNode(replace(former.config, data_dir=tmp_path / "moved")))
+    cluster.nodes.append(
+        moved := LogNode(replace(former.config, data_dir=tmp_path / "moved"), former.timeouts)
+    )
     await moved.start()
     await cluster.wait_until_caught_up()
     await survivor.stop()

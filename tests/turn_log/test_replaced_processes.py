@@ -29,7 +29,7 @@ async def test_old_process_that_never_caught_up_does_not_fence_its_successor(
         await old.start()
     assert old.log.catching_up_shards
     old.release_address()
-    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"))
+    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"), old.timeouts)
     cluster.nodes.append(successor)
     await successor.start()
     await wait_until(lambda: not successor.log.catching_up_shards)

@@ -22,8 +22,8 @@ SHORT_TIMEOUT_S = 0.15
 
 
 @pytest.fixture
-async def worker(tmp_path):
-    worker = ReplicaWorker("node", create_log_file(tmp_path))
+async def worker(tmp_path, timeouts):
+    worker = ReplicaWorker("node", create_log_file(tmp_path), timeouts.log)
     await worker.run_job(read_head)
     yield worker
     await worker.close()
@@ -45,7 +45,7 @@ def purge_key(replica):
 
 
 async def test_stalled_disk_fails_every_job_and_is_reported_until_it_resumes(
-    worker, disk_resumed, monkeypatch
+    worker, disk_resumed, monkeypatch, timeouts
 ):
     worker.on_purge = Mock()
     started = threading.Event()
@@ -53,7 +53,7 @@ async def test_stalled_disk_fails_every_job_and_is_reported_until_it_resumes(
     calls = asyncio.gather(*map(worker.run_job, jobs), return_exceptions=True)
     await wait_until(started.is_set)
     with monkeypatch.context() as patch:
-        patch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+        patch.setattr(timeouts.log, "disk_stall_s", SHORT_TIMEOUT_S)
         async with asyncio.timeout(WAIT_TIMEOUT_S):
             outcomes = await calls
     assert {type(outcome) for outcome in outcomes} == {UnavailableError}
@@ -70,11 +70,11 @@ async def test_stalled_disk_fails_every_job_and_is_reported_until_it_resumes(
 
 
 async def test_stalled_disk_of_an_idle_node_is_reported_and_does_not_block_its_stop(
-    cluster, disk_resumed, monkeypatch
+    cluster, disk_resumed, monkeypatch, timeouts
 ):
     node, *others = cluster.nodes
     await asyncio.gather(*(other.stop() for other in others))
-    monkeypatch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+    timeouts.log.disk_stall_s = SHORT_TIMEOUT_S
     monkeypatch.setattr(SqliteStore, "maintain_files", lambda _: not disk_resumed.wait())
 
     await wait_until(lambda: node.log.get_statistics().disk_state == "disk failed")
@@ -82,9 +82,9 @@ async def test_stalled_disk_of_an_idle_node_is_reported_and_does_not_block_its_s
         await node.stop()
 
 
-async def test_pause_of_the_process_is_not_a_stall(monkeypatch):
-    thread, resumed = disk_thread.DiskThread("test"), threading.Event()
-    monkeypatch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+async def test_pause_of_the_process_is_not_a_stall(monkeypatch, timeouts):
+    thread, resumed = disk_thread.DiskThread("test", timeouts.log), threading.Event()
+    timeouts.log.disk_stall_s = SHORT_TIMEOUT_S
     call = asyncio.create_task(thread.run_function(resumed.wait))
     await asyncio.sleep(0)
     time.sleep(2 * SHORT_TIMEOUT_S)
@@ -96,11 +96,11 @@ async def test_pause_of_the_process_is_not_a_stall(monkeypatch):
     await thread.close()
 
 
-async def test_stall_ends_although_its_function_never_started(disk_resumed, monkeypatch):
-    thread = disk_thread.DiskThread("test")
+async def test_stall_ends_although_its_function_never_started(disk_resumed, monkeypatch, timeouts):
+    thread = disk_thread.DiskThread("test", timeouts.log)
     thread._executor.submit(disk_resumed.wait)  # As if the thread got no CPU time.
     with monkeypatch.context() as patch, pytest.raises(UnavailableError):
-        patch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+        patch.setattr(timeouts.log, "disk_stall_s", SHORT_TIMEOUT_S)
         await thread.run_function(Mock())
 
     disk_resumed.set()
@@ -148,15 +148,13 @@ async def test_busy_event_loop_submits_several_batches_at_once(worker):
     assert iteration_count < MAX_QUEUED_JOBS // MAX_BATCH_JOBS
 
 
-async def test_stall_while_the_file_opens_does_not_block_the_stop(
-    tmp_path, disk_resumed, monkeypatch
-):
+async def test_stall_while_the_file_opens_does_not_block_the_stop(tmp_path, disk_resumed, timeouts):
     log_file = create_log_file(tmp_path / "stalled")
     log_file.open_store = Mock(side_effect=disk_resumed.wait)
-    worker = ReplicaWorker("node", log_file)
+    worker = ReplicaWorker("node", log_file, timeouts.log)
     job = asyncio.create_task(worker.run_job(read_head))
     await wait_until(lambda: log_file.open_store.called)
-    monkeypatch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+    timeouts.log.disk_stall_s = SHORT_TIMEOUT_S
     job.cancel()
 
     await wait_until(asyncio.create_task(worker.close()).done)

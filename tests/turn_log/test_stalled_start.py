@@ -36,7 +36,9 @@ async def test_call_to_a_node_that_is_still_opening_its_log_ends(cluster, monkey
     assert isinstance(call.exception(), UnavailableError)
 
 
-async def test_start_on_an_empty_disk_does_not_wait_for_the_whole_catch_up(cluster, monkeypatch):
+async def test_start_on_an_empty_disk_does_not_wait_for_the_whole_catch_up(
+    cluster, monkeypatch, timeouts
+):
     node, *peers = cluster.get_replicas("key")
     await peers[0].append_payloads("key", [b"payload"])
     may_copy = asyncio.Event()
@@ -48,7 +50,7 @@ async def test_start_on_an_empty_disk_does_not_wait_for_the_whole_catch_up(clust
 
     await node.wipe_disk()
     monkeypatch.setattr(synchronizer, "sync_from_peer", sync_slowly)
-    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 0.5)
+    timeouts.log.sync_start_s = 0.5
     start = asyncio.create_task(node.start(is_joining=True))
     try:
         await wait_until(start.done)

@@ -2,13 +2,14 @@
 
 import asyncio
 
-from stickymoe.turn_log import synchronizer
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 
 
-async def test_every_node_has_caught_up_when_the_last_start_returns(stopped_cluster, monkeypatch):
-    """START_TIMEOUT_S must end no wait, so that the result is independent of the CPU's speed."""
-    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 3600)
+async def test_every_node_has_caught_up_when_the_last_start_returns(
+    stopped_cluster, monkeypatch, timeouts
+):
+    """`sync_start_s` must end no wait, so that the result is independent of the CPU's speed."""
+    timeouts.log.sync_start_s = 3600
     stopped_cluster.retry_progress_requests(monkeypatch)
     nodes = stopped_cluster.nodes
 

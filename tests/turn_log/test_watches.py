@@ -17,9 +17,9 @@ KEY = "alice/d"
 
 
 @pytest.fixture(autouse=True)
-def shorten_intervals(monkeypatch):
-    monkeypatch.setattr(watch_client, "UPDATE_INTERVAL_S", 0.02)
-    monkeypatch.setattr(watch_server, "NOTIFY_RETRY_INTERVAL_S", 0.02)
+def shorten_intervals(monkeypatch, timeouts):
+    timeouts.log.watch_update_interval_s = 0.02
+    timeouts.log.watch_retry_interval_s = 0.02
     monkeypatch.setattr(watch_server, "MAX_KEYS_PER_MESSAGE", 3)
     monkeypatch.setattr(watch_server, "MAX_KEYS_PER_LOOKUP", 2)
 
@@ -85,10 +85,10 @@ async def test_deletions_before_and_after_the_watch_are_reported(cluster):
         await wait_until(lambda: client.deleted_keys == set(keys[:40]))
 
 
-async def test_unchanged_watches_cause_no_traffic(cluster):
+async def test_unchanged_watches_cause_no_traffic(cluster, timeouts):
     async with watch_keys(cluster.nodes[0], [f"alice/{index}" for index in range(60)]) as client:
         client.updates.clear()
-        await asyncio.sleep(20 * watch_client.UPDATE_INTERVAL_S)
+        await asyncio.sleep(20 * timeouts.log.watch_update_interval_s)
         assert not client.updates
         client.add_watch(KEY)
         await client.wait_until_registered()

@@ -54,7 +54,9 @@ class Entry:
         self._transport = transport
         forwarding = ForwardingRoutes(dialogues.node, self.key_store, admin_routes)
         routes = [*forwarding.list_routes(), *list_page_routes(transport.config)]
-        self.server = HttpServer(transport.config, self.key_store, dialogues, routes)
+        self.server = HttpServer(
+            transport.config, transport.timeouts, self.key_store, dialogues, routes
+        )
         tasks = dialogues.tasks
         self._key_reloader = Reloader("API keys", self.key_store.reload_keys_in_thread, tasks)
         self._certificate_reloader = Reloader("certificate", self.server.reload_certificate, tasks)

@@ -8,7 +8,7 @@ from typing import Protocol
 
 import msgspec
 
-from stickymoe.api import entry, server
+from stickymoe.api import entry
 from stickymoe.api.admin.entry_reports import EntryReport, EntryTotals
 from stickymoe.api.admin.forwarding import (
     CHECK_HEALTH,
@@ -50,6 +50,7 @@ class EntryGroup:
 
     def __init__(self, transport: Transport, dialogues: DialogueLayer, node: NodeState) -> None:
         self._transport = transport
+        self._timeouts = transport.timeouts.http
         self._dialogues = dialogues
         self._node = node
         self._channels: list[Channel] = []
@@ -95,10 +96,10 @@ class EntryGroup:
         await self._call_entries(entry.START_LISTENING, len(self._channels) > 1)
 
     async def finish_turns(self) -> None:
-        """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
+        """Stop listening, and give running turns `shutdown_s` to finish."""
         await asyncio.gather(
             self._stop_listening(),
-            self._dialogues.home.finish_running_turns(server.SHUTDOWN_TIMEOUT_S),
+            self._dialogues.home.finish_running_turns(self._timeouts.shutdown_s),
         )
 
     async def close(self) -> None:
@@ -143,7 +144,7 @@ class EntryGroup:
         """A process may have exited, or be stopped."""
         calls = (channel.call(entry.STOP_LISTENING, None) for channel in self._channels)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(server.SHUTDOWN_TIMEOUT_S + STOP_TIMEOUT_MARGIN_S):
+            async with asyncio.timeout(self._timeouts.shutdown_s + STOP_TIMEOUT_MARGIN_S):
                 await asyncio.gather(*calls, return_exceptions=True)
 
     async def _update_process(self, channel: SocketChannel) -> None:

@@ -12,7 +12,7 @@ from aiohttp.typedefs import Middleware
 from stickymoe.api.dialogue_routes import DialogueRoutes
 from stickymoe.api.http.certificate import load_certificate, load_renewed_certificate
 from stickymoe.api.http.connection import HttpConnection, UnauthenticatedBudget
-from stickymoe.api.http.protocol import check_expectation, convert_errors
+from stickymoe.api.http.protocol import TIMEOUTS_KEY, check_expectation, convert_errors
 from stickymoe.api.http.request_limiter import create_request_limiter
 from stickymoe.api.http.response_headers import ResponseHeaders
 from stickymoe.api.http.slow_node_limiter import SlowNodeLimiter
@@ -23,26 +23,24 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.entry.layer import EntryLayer
 from stickymoe.errors import UsageError
 from stickymoe.tasks import TaskSet
+from stickymoe.timeouts import Timeouts
 from stickymoe.transport.rpc.acceptor import Acceptor
 from stickymoe.transport.rpc.resolver import create_listeners
 
-SHUTDOWN_TIMEOUT_S = 20.0
 LISTEN_BACKLOG = 4096
-# The kernel closes a connection whose client accepts no data for this long.
-STALLED_CLIENT_TIMEOUT_MS = 60_000
-# Also bounds incomplete request headers. A load balancer's idle timeout must be shorter.
-IDLE_CONNECTION_TIMEOUT_S = 620.0
 
 
 class HttpServer:
     def __init__(
         self,
         config: NodeConfig,
+        timeouts: Timeouts,
         key_store: KeyStore,
         dialogues: EntryLayer,
         extra_routes: Iterable[web.RouteDef],
     ) -> None:
         self._config = config
+        self._timeouts = timeouts.http
         self._key_store = key_store
         self._tls_tasks = TaskSet()
         self._acceptor: Acceptor | None = None
@@ -61,19 +59,23 @@ class HttpServer:
             create_request_limiter(key_store, dialogues.usage_table),
         ]
         application = web.Application(middlewares=middlewares)
+        application[TIMEOUTS_KEY] = timeouts
         application.on_response_prepare.append(headers.add_headers)
         application.add_routes(routes)
         self._runner = web.AppRunner(
             application,
             handler_cancellation=True,
             # aiohttp waits this long twice: before and after it fails a request's body reader.
-            shutdown_timeout=(SHUTDOWN_TIMEOUT_S + 1) / 2,
+            shutdown_timeout=(timeouts.http.shutdown_s + 1) / 2,
         )
 
     async def start(self, is_port_shared: bool) -> None:
         """The kernel spreads the connections to a shared port evenly over its processes."""
         address = self._config.bind_address
         listeners = _create_listeners(address.host, address.http_port, is_port_shared)
+        timeout_ms = round(self._timeouts.stalled_client_s * 1000)
+        for listener in listeners:  # Accepted connections inherit the option.
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
         await self._runner.setup()
         server, loop = self._runner.server, asyncio.get_running_loop()
         assert server is not None
@@ -87,7 +89,7 @@ class HttpServer:
             self._limiter,
             loop=loop,
             access_log=None,
-            keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
+            keepalive_timeout=self._timeouts.idle_connection_s,
         )
 
         def serve_socket(client: socket.socket) -> Coroutine[Any, Any, None]:
@@ -104,7 +106,7 @@ class HttpServer:
         self.certificate = await asyncio.to_thread(load_renewed_certificate, self._config.https)
 
     async def close(self) -> None:
-        """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
+        """Stop listening, and give running turns `shutdown_s` to finish."""
         if self._acceptor is not None:
             self._acceptor.close()
         # Cancelled without TLS, uvloop would close a transport without telling its protocol.
@@ -115,9 +117,6 @@ class HttpServer:
 
 def _create_listeners(host: str, port: int, is_port_shared: bool) -> list[socket.socket]:
     try:
-        listeners = create_listeners(host, port, is_port_shared)
+        return create_listeners(host, port, is_port_shared)
     except OSError as error:
         raise UsageError(f"cannot listen on {host}:{port}: {error}") from error
-    for listener in listeners:  # Accepted connections inherit the option.
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MS)
-    return listeners

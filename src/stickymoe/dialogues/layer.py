@@ -54,6 +54,7 @@ class DialogueLayer:
         get_forecast: Callable[[], Forecast | None],
         copier: CacheCopier,
         caches: LocalCaches,
+        read_local_clock: Callable[[], float],
     ) -> None:
         config = transport.config
         self._node_name = config.name
@@ -75,7 +76,7 @@ class DialogueLayer:
         self._tasks = tasks = TaskSet()
         copy_names = CopyNames(transport, checkpoints, caches)
         standby = StandbyCaches(config, self.balancer, caches, copier, copy_names, costs, tasks)
-        self.clock = clock = ClusterClock(transport, membership)
+        self.clock = clock = ClusterClock(transport, membership, read_local_clock)
         self.home = Home(
             config,
             codec,
@@ -87,6 +88,7 @@ class DialogueLayer:
             ConversationHints(transport, membership, turn_log),
             checkpoints,
             clock,
+            transport.timeouts.dialogues,
             tasks,
         )
         copy_names.on_renamed = self.home.release

@@ -11,6 +11,7 @@ from functools import partial
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import UsageError
 from stickymoe.ticks import get_aligned_delay_s
+from stickymoe.timeouts import Timeouts
 from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
 from stickymoe.transport.emulation.site_link import SharedLinkStates, SiteLink
 from stickymoe.transport.emulation.timer import PreciseTimer
@@ -45,9 +46,14 @@ class Transport:
     """Used from one event loop. Concurrent calls may reach their handlers in any order."""
 
     def __init__(
-        self, node_config: NodeConfig, fingerprint: str, link_states: SharedLinkStates | None = None
+        self,
+        node_config: NodeConfig,
+        fingerprint: str,
+        link_states: SharedLinkStates | None = None,
+        timeouts: Timeouts | None = None,
     ) -> None:
         self.config = node_config
+        self.timeouts = timeouts or Timeouts()
         self._link_states = link_states or SharedLinkStates(node_config)
         self.resolver = Resolver(node.host for node in node_config.nodes)
         self.sessions = SessionEndpoint(node_config, self.resolver)

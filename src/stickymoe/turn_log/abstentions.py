@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
+from stickymoe.timeouts import LogTimeouts
 from stickymoe.transport.membership.service import Membership, Topic
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT
@@ -13,8 +14,6 @@ from stickymoe.turn_log.core.shard_state import Role
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 
 POLL_INTERVAL_S = 0.25
-# An ordinary start catches up within this time, and then causes no gossip.
-MIN_DURATION_S = 5.0
 
 _ABSTENTIONS = Topic("turn_log.abstentions", bytes)
 _IS_FULL = Topic("turn_log.is_full", bool)
@@ -24,9 +23,12 @@ _UNWRITABLE_MASK = _ALL_SHARDS_MASK << 1 | 1
 
 
 class Abstentions:
-    def __init__(self, membership: Membership, worker: ReplicaWorker) -> None:
+    def __init__(
+        self, membership: Membership, worker: ReplicaWorker, timeouts: LogTimeouts
+    ) -> None:
         self._membership = membership
         self._worker = worker
+        self._timeouts = timeouts
 
     def get_shard_mask(self, node: str) -> int:
         """Bit `shard` is set if `node` does not vote on it."""
@@ -47,7 +49,9 @@ class Abstentions:
                 if self._worker.status.is_full != self.is_full(self._worker.name):
                     self._membership.publish(_IS_FULL, self._worker.status.is_full)
                 with suppress(UnavailableError):
-                    is_lasting = time.monotonic() - last_voting_s > MIN_DURATION_S
+                    is_lasting = (
+                        time.monotonic() - last_voting_s > self._timeouts.abstention_delay_s
+                    )
                     mask = await self._read_shard_mask() if is_lasting else 0
                     encoded = mask.to_bytes(DEFAULT_SHARD_COUNT // 8 + 1).lstrip(b"\0")
                     self._membership.publish(_ABSTENTIONS, encoded)

@@ -10,8 +10,6 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 
 GET_INCARNATION: Method[None, int] = Method("turn_log.get_incarnation", type(None), int)
-# Leaves time to answer the caller if the address does not respond.
-ADDRESS_TIMEOUT_S = 2.0
 
 
 class AddressChecker:
@@ -22,7 +20,8 @@ class AddressChecker:
 
     async def is_at_address(self, node: str, incarnation: int, may_reuse_connection: bool) -> bool:
         """An open connection may lead to a former address. Raises UnavailableError for silence."""
-        transport, arguments = self._transport, (node, GET_INCARNATION, None, ADDRESS_TIMEOUT_S)
+        transport = self._transport
+        arguments = node, GET_INCARNATION, None, transport.timeouts.log.address_check_s
         try:
             if may_reuse_connection and await transport.call(*arguments) == incarnation:
                 return True

@@ -19,7 +19,6 @@ from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 
 MAX_DIALOGUE_BYTES = 16 << 20
 REVOCATION_PREFIX = b"\xc1revoked:"
-OPERATION_TIMEOUT_S = 5.0
 
 
 class HistoryToken(NamedTuple):
@@ -38,7 +37,7 @@ class DialogueLog:
     """One caller's view of a dialogue's log. Keep it between turns; drop it at any time.
 
     Methods are safe to cancel, transfer only entries that the node lacks, and raise
-    UnavailableError without a quorum within OPERATION_TIMEOUT_S.
+    UnavailableError without a quorum within `timeout_s`.
     """
 
     def __init__(self, shared: SharedProposer, environment: NodeEnvironment) -> None:
@@ -46,6 +45,10 @@ class DialogueLog:
         self._proposer = shared.proposer
         self._environment = environment
         self._snapshot = EMPTY_SNAPSHOT
+
+    @property
+    def timeout_s(self) -> float:
+        return self._environment.timeouts.operation_s
 
     @property
     def payloads(self) -> list[bytes]:
@@ -159,12 +162,12 @@ class DialogueLog:
         self, run_with_timeout: Callable[[float], Awaitable[LogSnapshot]]
     ) -> bool:
         previous = self._get_snapshot()
-        snapshot = await run_with_timeout(OPERATION_TIMEOUT_S)
+        snapshot = await run_with_timeout(self.timeout_s)
         while not self._shared.is_valid(snapshot):
             if not snapshot.is_deleted:
                 raise HistoryLostError
             # Some tombstones have expired during the operation, and this one may be among them.
-            snapshot = await self._shared.run_operation(self._proposer.read, OPERATION_TIMEOUT_S)
+            snapshot = await self._shared.run_operation(self._proposer.read, self.timeout_s)
         self._snapshot = current = max(self._snapshot, snapshot, key=lambda item: item.sequence)
         has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
         return has_same_entries and previous.is_deleted == current.is_deleted

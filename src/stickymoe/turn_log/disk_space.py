@@ -8,7 +8,6 @@ from statistics import fmean
 from stickymoe.errors import ServiceError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.statistics import DiskSpace
 
@@ -34,7 +33,7 @@ class DiskSpaceSurvey:
         async def fetch_space(node: str) -> None:
             with suppress(ServiceError):
                 spaces[node] = await self._transport.call(
-                    node, GET_DISK_SPACE, None, CALL_TIMEOUT_S
+                    node, GET_DISK_SPACE, None, self._transport.timeouts.log.call_s
                 )
 
         await asyncio.gather(*(fetch_space(node) for node in nodes if node not in spaces))

@@ -9,9 +9,9 @@ from typing import TypeVar
 
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import RepeatingTimer
+from stickymoe.timeouts import LogTimeouts
 from stickymoe.transport.rpc.methods import OutcomeCallback
 
-STALL_TIMEOUT_S = 15.0
 # The timeout is a count of polls, so a pause of the whole process counts as only one.
 _POLLS_PER_TIMEOUT = 15
 
@@ -28,11 +28,12 @@ def resolve_future(future: asyncio.Future[ResultT], outcome: ResultT | Exception
 
 
 class DiskThread:
-    """Runs functions in order. It is stalled after none has returned for STALL_TIMEOUT_S."""
+    """Runs functions in order. It is stalled after none has returned for `disk_stall_s`."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, timeouts: LogTimeouts) -> None:
         self.detects_stalls = True
         self._name = name
+        self._timeouts = timeouts
         self._executor = ThreadPoolExecutor(1, name)
         self._progress_count = 0
         self._stalled_at_count = -1
@@ -42,7 +43,7 @@ class DiskThread:
         """Describes the stall until the blocked function returns."""
         if self._progress_count != self._stalled_at_count:
             return None
-        return f"{self._name} storage has made no progress for {STALL_TIMEOUT_S:g} s"
+        return f"{self._name} storage has made no progress for {self._timeouts.disk_stall_s:g} s"
 
     def check_progress(self) -> None:
         if stall_error := self.stall_error:
@@ -67,7 +68,7 @@ class DiskThread:
         `on_outcome` runs on the event loop, in the iteration that the thread wakes it for.
         """
         loop, previous_count, idle_poll_count = asyncio.get_running_loop(), self._progress_count, 0
-        interval_s, is_finished = STALL_TIMEOUT_S / _POLLS_PER_TIMEOUT, False
+        interval_s, is_finished = self._timeouts.disk_stall_s / _POLLS_PER_TIMEOUT, False
 
         def finish_call(outcome: ResultT | Exception) -> None:
             nonlocal is_finished

@@ -11,11 +11,11 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from stickymoe.errors import LogQueueError
+from stickymoe.timeouts import LogTimeouts
 from stickymoe.transport.rpc.methods import OutcomeCallback
 from stickymoe.turn_log.core.replica import Replica
 
 MAX_QUEUED_JOBS = 4096
-MAX_QUEUE_DELAY_S = 2.0
 MAX_BATCH_JOBS = 128
 # A batch with an erasure takes several fsyncs, so a backlog of purges shares them.
 MAX_URGENT_BATCH_JOBS = 2048
@@ -59,12 +59,14 @@ class JobQueue:
         name: str,
         start_function: StartFunction,
         run_batch: Callable[[list[Job]], list[Any]],
+        timeouts: LogTimeouts,
     ) -> None:
         self.batch_count = 0
         self.batch_time_s = 0.0
         self._name = name
         self._start_function = start_function
         self._run_batch = run_batch
+        self._timeouts = timeouts
         self._jobs: list[_QueuedJob] = []
         self._is_draining = False
         self._deferral_timer: asyncio.TimerHandle | None = None
@@ -77,7 +79,7 @@ class JobQueue:
         """Raises LogQueueError if the queue is too long for `kind`."""
         jobs, now_s = self._jobs, time.monotonic()
         if kind is JobKind.REQUEST:  # A late response would come after the caller's timeout.
-            is_late = bool(jobs) and now_s - jobs[0].enqueued_s > MAX_QUEUE_DELAY_S
+            is_late = bool(jobs) and now_s - jobs[0].enqueued_s > self._timeouts.job_queue_s
             is_full = is_late or len(jobs) >= MAX_QUEUED_JOBS
         else:
             is_full = len(jobs) >= 2 * MAX_QUEUED_JOBS and kind not in _PRIORITY_KINDS

@@ -19,11 +19,10 @@ from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Record
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.job_pacer import JobPacer
-from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, NodeEnvironment
+from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import create_incarnation
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
-POLL_INTERVAL_S = 2.0
 MAX_RECENT_PURGES = 65_536
 MAX_KEYS_PER_PAGE = 2048
 
@@ -89,7 +88,7 @@ class MovedShardEraser:
             async with contain_failure("erase moved shards"):
                 with suppress(UnavailableError):
                     await self._erase_moved_shards()
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(self._environment.timeouts.moved_shard_interval_s)
 
     async def _erase_moved_shards(self) -> None:
         """Return early if the map changes, since the shards may then have other members."""
@@ -110,22 +109,26 @@ class MovedShardEraser:
         cursor = PurgeCursor()
         while True:
             with suppress(RetryableError):
-                page = await self._transport.call(node, LIST_PURGES, cursor, CALL_TIMEOUT_S)
+                page = await self._transport.call(
+                    node, LIST_PURGES, cursor, self._environment.timeouts.call_s
+                )
                 await self._erase_keys(page.keys)
                 cursor = page.next_cursor
                 if len(page.keys) == MAX_KEYS_PER_PAGE:
                     continue
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(self._environment.timeouts.moved_shard_interval_s)
 
     async def _read_stored_purges(self, node: str) -> None:
         """`RecentPurges` lacks those before its limit, and those before a restart."""
         before_id = None
         while True:
-            pause_s, start_s = POLL_INTERVAL_S, time.monotonic()
+            pause_s, start_s = self._environment.timeouts.moved_shard_interval_s, time.monotonic()
             with suppress(RetryableError):
                 shards = await self._environment.run_on_replica(Replica.list_moved_shards)
                 query = StoredPurgeQuery(shards, before_id)
-                page = await self._transport.call(node, LIST_STORED_PURGES, query, CALL_TIMEOUT_S)
+                page = await self._transport.call(
+                    node, LIST_STORED_PURGES, query, self._environment.timeouts.call_s
+                )
                 pause_s = min(pause_s, time.monotonic() - start_s)  # Leaves time for votes.
                 await self._erase_keys(page.keys)
                 if (before_id := page.next_before_id) is None:

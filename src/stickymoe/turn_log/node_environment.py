@@ -53,16 +53,10 @@ from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.spare_accepts import SpareAccepts
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
-CALL_TIMEOUT_S = 3.0
 # A larger accept is a transfer, which has no fixed timeout.
 SMALL_ACCEPT_BYTES = 16 << 10
 MAX_REFUSED_PROPOSALS = 4096
 BACKOFF_UNIT_S = 0.002
-CONGESTED_CALL_DELAY_S = 0.5
-# Beyond the round trip to the nearest quorum. The other replicas are then asked too.
-READ_HEDGE_MARGIN_S = 0.02
-# A confirmation delays the first token, but an accept only the end of the reply.
-ACCEPT_HEDGE_MARGIN_S = 0.15
 _LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport, Register)
 _JOB_KINDS: dict[type[Request[Any]], JobKind] = {Purge: JobKind.URGENT, Accept: JobKind.ADMITTED}
 VOTE_TYPES = (Read, Prepare, Accept, Purge)
@@ -86,6 +80,7 @@ class NodeEnvironment:
         self, name: str, transport: Transport, membership: Membership, worker: ReplicaWorker
     ) -> None:
         self.name = name
+        self.timeouts = transport.timeouts.log
         self._transport = transport
         self._membership = membership
         self._worker = worker
@@ -94,11 +89,11 @@ class NodeEnvironment:
         self._remembering_incarnation = 0
         self.tasks = TaskSet()
         self.get_timeout_allowance_s = transport.get_timeout_allowance_s
-        self.reads = ReadQueue()
+        self.reads = ReadQueue(self.timeouts)
         self.full_queue_times_s: dict[str, float] = {}
         """When each replica last refused a request because of its load, by `time.monotonic`."""
         self._refusal_counts = LruCache[int](MAX_REFUSED_PROPOSALS)
-        self.transfers = TransferLimiter()
+        self.transfers = TransferLimiter(self.timeouts)
         self._spare_accepts = SpareAccepts(transport, worker)
 
     @property
@@ -154,7 +149,7 @@ class NodeEnvironment:
                 return await self.run_local_request(request)
             if is_large:
                 return await self._transport.call_stream(node, method, request, lambda _item: None)
-            return await self._transport.call(node, method, request, CALL_TIMEOUT_S)
+            return await self._transport.call(node, method, request, self.timeouts.call_s)
         except ServiceError as error:
             raise self._convert_error(node, request, error) from None
 
@@ -195,7 +190,7 @@ class NodeEnvironment:
         if node == self.name:
             self.submit_local_request(request, finish_call)
         else:
-            self._transport.start_call(node, method, request, CALL_TIMEOUT_S, finish_call)
+            self._transport.start_call(node, method, request, self.timeouts.call_s, finish_call)
 
     def submit_local_request(
         self, request: Request[ResponseT], on_outcome: OutcomeCallback[ResponseT]
@@ -259,7 +254,7 @@ class NodeEnvironment:
             return await calls.collect_responses(first_nodes, deferred_nodes, delay_s)
         finally:
             for task in transfers:  # Repair finishes it with one copy.
-                task.get_loop().call_later(CALL_TIMEOUT_S, task.cancel)
+                task.get_loop().call_later(self.timeouts.call_s, task.cancel)
             for node in calls.deferred_nodes:
                 is_spare = node not in transfer_nodes and not self._transport.is_congested(node)
                 if isinstance(request := requests[node], Accept) and is_spare:
@@ -292,11 +287,15 @@ class NodeEnvironment:
         if needs_only_quorum and not congested and len(requests) > size:
             distances = sorted((self.get_distance(node), node) for node in requests)
             nodes, (_, rtt_s) = [node for _, node in distances], distances[size - 1][0]
-            margin_s = READ_HEDGE_MARGIN_S if isinstance(request, Read) else ACCEPT_HEDGE_MARGIN_S
+            margin_s = (
+                self.timeouts.read_hedge_margin_s
+                if isinstance(request, Read)
+                else self.timeouts.accept_hedge_margin_s
+            )
             # More calls cannot make up for this node's own event loop, and only add to its delay.
             return nodes[:size], nodes[size:], rtt_s + margin_s + self._transport.loop_delay.delay_s
         nodes = [node for node in requests if node not in congested]
-        return nodes, congested, CONGESTED_CALL_DELAY_S
+        return nodes, congested, self.timeouts.congested_call_delay_s
 
     def _get_quorum_size(self) -> int:
         return self.shard_map.replica_count // 2 + 1

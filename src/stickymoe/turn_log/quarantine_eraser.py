@@ -26,7 +26,6 @@ from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
-PASS_INTERVAL_S = 2.0
 KEYS_PER_PAGE = 32
 # The fraction of the storage thread's time.
 DUTY_CYCLE = 0.25
@@ -49,7 +48,7 @@ class QuarantineEraser:
 
     async def erase_periodically(self) -> None:
         while True:
-            await asyncio.sleep(PASS_INTERVAL_S)
+            await asyncio.sleep(self._environment.timeouts.quarantine_interval_s)
             async with contain_failure("erase quarantined keys"):
                 for name in self._list_files():
                     with suppress(UnavailableError):
@@ -83,7 +82,7 @@ class QuarantineEraser:
             is_held = await asyncio.gather(*map(check_key, moved, moved.values()))
             held = {key: EMPTY_HEAD for key, flag in zip(moved, is_held, strict=True) if flag}
             await run_job(partial(self._replace_heads, name, held))
-            await asyncio.sleep(min(pause_s, PASS_INTERVAL_S))
+            await asyncio.sleep(min(pause_s, self._environment.timeouts.quarantine_interval_s))
         await run_job(partial(self._delete_empty_file, name))
 
     async def _is_redundant_at_quorum(self, file_map: ShardMap, key: str, head: Head) -> bool:

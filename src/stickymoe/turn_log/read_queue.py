@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager
 
+from stickymoe.timeouts import LogTimeouts
+
 MAX_RUNNING_READS = 256
-# A read of an unavailable shard then no longer delays those of other shards.
-MAX_SLOT_TIME_S = 1.0
 
 
 class ReadQueue:
@@ -16,7 +16,8 @@ class ReadQueue:
     `last_success_s` has the loop time at which a quorum read of each replica set last succeeded.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, timeouts: LogTimeouts) -> None:
+        self._timeouts = timeouts
         self.last_success_s: dict[frozenset[str], float] = {}
         self._free_slot_count = MAX_RUNNING_READS
         self._waiters: dict[frozenset[str], deque[asyncio.Future[None]]] = {}
@@ -30,7 +31,7 @@ class ReadQueue:
             await self._wait_for_slot(members)
         with ExitStack() as slot:
             slot.callback(self._release_slot)
-            slot.callback(loop.call_later(MAX_SLOT_TIME_S, slot.close).cancel)
+            slot.callback(loop.call_later(self._timeouts.read_slot_s, slot.close).cancel)
             yield
 
     async def _wait_for_slot(self, members: frozenset[str]) -> None:

@@ -24,14 +24,11 @@ from stickymoe.turn_log.core.shard_map import Location
 from stickymoe.turn_log.core.store import Store
 from stickymoe.turn_log.data_directory import ORIGINAL_FILE_PREFIX, UNREADABLE_FILE_PREFIX
 from stickymoe.turn_log.log_file import LogFile
-from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S = 0.25
 COMMIT_POLL_INTERVAL_S = 2.0
-RECONNECT_TIMEOUT_S = 15.0
 SALVAGE_TIMEOUT_S = 600.0
 POLLED_NODE_COUNT = 4
 
@@ -78,6 +75,7 @@ class RecoveryService:
 
     def __init__(self, transport: Transport, worker: ReplicaWorker, log_file: LogFile) -> None:
         self._transport = transport
+        self._timeouts = transport.timeouts.log
         self._name = transport.config.name
         self._worker = worker
         self._log_file = log_file
@@ -129,7 +127,7 @@ class RecoveryService:
                 else:
                     recovery = self.create_recovery(is_needed=lambda inventory: inventory.is_empty)
                     await recovery.run_phases()
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(self._timeouts.recovery_poll_interval_s)
 
     async def commit_periodically(self) -> None:
         """A peer's timeline proves that every node was verified, if the coordinator has failed."""
@@ -160,7 +158,7 @@ class RecoveryService:
 
     async def _fetch_timeline(self, node: str) -> int | None:
         with suppress(ServiceError):
-            return await self._transport.call(node, GET_TIMELINE, None, CALL_TIMEOUT_S)
+            return await self._transport.call(node, GET_TIMELINE, None, self._timeouts.call_s)
         return None
 
     async def _serve_timeline(self, _peer: str, _request: None) -> int:
@@ -179,7 +177,7 @@ class RecoveryService:
         with suppress(TimeoutError):
             async with asyncio.timeout(SALVAGE_TIMEOUT_S):
                 while self._worker.status.is_frozen and self._worker.status.is_damaged:
-                    await asyncio.sleep(POLL_INTERVAL_S)
+                    await asyncio.sleep(self._timeouts.recovery_poll_interval_s)
 
     async def call(self, node: str, request: messages.RecoveryRequest[ResponseT]) -> ResponseT:
         try:
@@ -201,10 +199,10 @@ class RecoveryService:
             try:
                 return await self._transport.call_stream(node, method, request, lambda _item: None)
             except PeerUnavailableError:
-                deadline_s = deadline_s or time.monotonic() + RECONNECT_TIMEOUT_S
+                deadline_s = deadline_s or time.monotonic() + self._timeouts.recovery_reconnect_s
                 if isinstance(request, messages.ListFiles) or time.monotonic() > deadline_s:
                     raise
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(self._timeouts.recovery_poll_interval_s)
 
     async def gather(self, awaitables: Iterable[Awaitable[ResultT]]) -> list[ResultT]:
         tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]

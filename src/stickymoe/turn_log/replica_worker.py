@@ -14,6 +14,7 @@ from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from stickymoe.errors import LogQueueError, UnavailableError, UsageError
+from stickymoe.timeouts import LogTimeouts
 from stickymoe.transport.rpc.methods import OutcomeCallback
 from stickymoe.turn_log.core.head_cache import NO_VOTERS, HeadCache, VoterSnapshot
 from stickymoe.turn_log.core.messages import Read, Vote
@@ -64,7 +65,7 @@ class ReplicaWorker:
     No result is released before the batch is durable, so no response shows an unsynced write.
     """
 
-    def __init__(self, name: str, log_file: LogFile, site: str = "") -> None:
+    def __init__(self, name: str, log_file: LogFile, timeouts: LogTimeouts, site: str = "") -> None:
         self.status = ReplicaStatus()
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
         self.on_purge: Callable[[set[str]], None] = lambda keys: None
@@ -75,9 +76,9 @@ class ReplicaWorker:
         self.name = name
         self._site = site
         self._log_file = log_file
-        self._thread = DiskThread("turn-log")
+        self._thread = DiskThread("turn-log", timeouts)
         self._thread.detects_stalls = False  # Opening a large file can take minutes.
-        self.queue = JobQueue(name, self._start_on_thread, self._collect_outcomes)
+        self.queue = JobQueue(name, self._start_on_thread, self._collect_outcomes, timeouts)
         self._is_closed = self._is_drained = False
         self._captured_status = self.status
         self._purged_keys: deque[str] = deque()

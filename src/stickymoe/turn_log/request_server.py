@@ -22,7 +22,7 @@ from stickymoe.turn_log.core.messages import (
     VoteRequest,
 )
 from stickymoe.turn_log.job_queue import JobKind
-from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, VOTE_TYPES, NodeEnvironment
+from stickymoe.turn_log.node_environment import METHODS, VOTE_TYPES, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.synchronizer import Synchronizer
 
@@ -60,7 +60,9 @@ class RequestServer:
     async def handle_request(self, peer: str, request: Request[Any]) -> Any:
         """A large call has no timeout, and no stall is detected while the log opens."""
         with suppress(TimeoutError):
-            async with asyncio.timeout(None if self._worker.status.incarnation else CALL_TIMEOUT_S):
+            async with asyncio.timeout(
+                None if self._worker.status.incarnation else self._environment.timeouts.call_s
+            ):
                 return await self._call_local_replica(peer, request)
         raise UnavailableError(f"node {self._environment.name} is still opening its turn log")
 

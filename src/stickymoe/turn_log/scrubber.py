@@ -33,10 +33,6 @@ logger = logging.getLogger(__name__)
 # Fractions of the storage thread's time: for the first scan and for a copy, and for later scans.
 URGENT_DUTY_CYCLE = 0.25
 BACKGROUND_DUTY_CYCLE = 0.01
-TIME_SLICE_S = 0.004
-SCAN_PAUSE_S = 10.0
-START_TIMEOUT_S = 2.0
-REPAIR_INTERVAL_S = 1.0
 # Fewer remaining buckets are copied in one step, so that a copy ends despite concurrent writes.
 BUCKETS_PER_COMMIT = 16
 KEYS_PER_COMMIT = 256
@@ -51,6 +47,7 @@ class Scrubber:
         self, environment: NodeEnvironment, worker: ReplicaWorker, log_file: LogFile
     ) -> None:
         self._environment = environment
+        self._timeouts = environment.timeouts
         self._worker = worker
         self._log_file = log_file
         self._tasks = TaskSet()
@@ -59,12 +56,12 @@ class Scrubber:
         self.first_scan_ended = asyncio.Event()
 
     async def start(self) -> None:
-        """A first scan that takes longer than START_TIMEOUT_S continues in the background."""
+        """A first scan that takes longer than `scan_start_s` continues in the background."""
         self._tasks.spawn_essential_task(self._scan_repeatedly())
         self._tasks.spawn_essential_task(self._repair_periodically())
         self._tasks.spawn_essential_task(self._maintain_periodically())
         with suppress(TimeoutError):
-            await asyncio.wait_for(self.first_scan_ended.wait(), START_TIMEOUT_S)
+            await asyncio.wait_for(self.first_scan_ended.wait(), self._timeouts.scan_start_s)
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()
@@ -78,7 +75,7 @@ class Scrubber:
                     self._has_dismissed = False
             self.first_scan_ended.set()
             scan_store, duty_cycle = _verify_medium, BACKGROUND_DUTY_CYCLE
-            await asyncio.sleep(SCAN_PAUSE_S)
+            await asyncio.sleep(self._timeouts.scan_pause_s)
 
     async def _maintain_periodically(self) -> None:
         worker = self._worker
@@ -87,14 +84,14 @@ class Scrubber:
                 with suppress(UnavailableError):
                     await worker.run_between_batches(worker.measure_disk)
                     while await worker.run_between_batches(lambda: worker.store.maintain_files()):
-                        await asyncio.sleep(TIME_SLICE_S / URGENT_DUTY_CYCLE)
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+                        await asyncio.sleep(self._timeouts.scan_slice_s / URGENT_DUTY_CYCLE)
+            await asyncio.sleep(self._timeouts.repair_interval_s)
 
     async def _repair_periodically(self) -> None:
         worker = self._worker
         logged_reason = None
         while True:
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+            await asyncio.sleep(self._timeouts.repair_interval_s)
             if worker.status.is_damaged:
                 async with contain_failure("turn log salvage"):
                     try:
@@ -131,7 +128,7 @@ class Scrubber:
             await self._run_steps(self._salvage_store, URGENT_DUTY_CYCLE, time.thread_time)
         except UnavailableError as error:
             logger.warning("turn log salvage failed", extra={"reason": error.message})
-            await asyncio.sleep(SCAN_PAUSE_S)
+            await asyncio.sleep(self._timeouts.scan_pause_s)
 
     def _salvage_store(self, store: SqliteStore) -> Steps:
         try:
@@ -180,7 +177,7 @@ class Scrubber:
     async def _remove_orphaned_entries(self) -> None:
         def replace_file(store: SqliteStore) -> Steps:
             with self._log_file.open_copy(store.reserve.count_used_bytes()) as copy:
-                yield from copy_store(store, copy)
+                yield from copy_store(store, copy, self._timeouts.repair_interval_s)
                 self._worker.install_copy(copy)
 
         try:
@@ -189,7 +186,7 @@ class Scrubber:
             logger.info("turn log was copied without its damaged rows")
         except UnavailableError as error:
             logger.warning("turn log copy failed", extra={"reason": error.message})
-            await asyncio.sleep(SCAN_PAUSE_S)
+            await asyncio.sleep(self._timeouts.scan_pause_s)
 
     async def _run_steps(
         self,
@@ -221,9 +218,9 @@ class Scrubber:
         start_s = read_clock()
         for pause_s in steps:
             elapsed_s = read_clock() - start_s
-            if pause_s or elapsed_s >= TIME_SLICE_S:
+            if pause_s or elapsed_s >= self._timeouts.scan_slice_s:
                 # The limit applies after a suspension of the process, which inflates elapsed_s.
-                return min(pause_s + elapsed_s * (1 / duty_cycle - 1), SCAN_PAUSE_S)
+                return min(pause_s + elapsed_s * (1 / duty_cycle - 1), self._timeouts.scan_pause_s)
         return None
 
 
@@ -280,7 +277,7 @@ def _verify_replaceable_row(store: SqliteStore, is_row_intact: Callable[[], bool
     store.has_orphaned_entries = True
 
 
-def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
+def copy_store(source: SqliteStore, copy: SqliteStore, damage_pause_s: float = 0) -> Steps:
     """End with `copy` equal to `source`, which may change between steps.
 
     Steps double in size while writes outpace the copy, until one covers all remaining buckets.
@@ -288,7 +285,7 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
     copy.digests.set_shard_count(source.digests.shard_count)
     with _record_changes(source):
         find_buckets = partial(source.digests.find_different_buckets, copy.digests)
-        steps = _copy_buckets(source, copy, find_buckets, REPAIR_INTERVAL_S)
+        steps = _copy_buckets(source, copy, find_buckets, damage_pause_s)
         for pause_s in _interleave_erasures(source, copy, steps):
             copy.commit()
             yield pause_s

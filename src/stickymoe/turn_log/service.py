@@ -32,7 +32,6 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.dialogue_log import (
-    OPERATION_TIMEOUT_S,
     DialogueLog,
     HistoryToken,
     is_revocation,
@@ -58,7 +57,7 @@ from stickymoe.turn_log.tombstone_expirer import TombstoneExpirer
 from stickymoe.turn_log.tombstone_sweeper import TombstoneSweeper
 from stickymoe.turn_log.watch_server import WatchServer
 
-__all__ = ["OPERATION_TIMEOUT_S", "DialogueLog", "HistoryToken", "TurnLog"]
+__all__ = ["DialogueLog", "HistoryToken", "TurnLog"]
 
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
@@ -95,10 +94,11 @@ class TurnLog:
         self._peer_shard_map = UNKNOWN_SHARD_MAP
         identity = LogIdentity(read_authority_id(config.ca_file), config.name)
         self._log_file = LogFile(config.data_dir, identity, create_initial_map)
-        self._worker = ReplicaWorker(config.name, self._log_file, config.address.site)
+        timeouts = transport.timeouts.log
+        self._worker = ReplicaWorker(config.name, self._log_file, timeouts, config.address.site)
         self._environment = NodeEnvironment(config.name, transport, membership, self._worker)
         self.recovery = RecoveryService(transport, self._worker, self._log_file)
-        self.abstentions = Abstentions(membership, self._worker)
+        self.abstentions = Abstentions(membership, self._worker, timeouts)
         self._healer = Healer(
             self._environment,
             membership,

@@ -20,12 +20,10 @@ from stickymoe.turn_log.replica_worker import ReplicaStatus, ReplicaWorker
 
 logger = logging.getLogger(__name__)
 
-REPAIR_INTERVAL_S = 2.0
 # Every peer is compared within this time, which bounds the life of a copy that missed its purge.
 MAX_REPAIR_CYCLE_S = 15.0
 FIRST_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
-START_TIMEOUT_S = 10.0
 SEED_NODE_COUNT = 4
 # A starting node asks its peers for their marks, and this many others: its map may be stale.
 SURVEYED_NODE_COUNT = 16
@@ -53,6 +51,7 @@ class Synchronizer:
         self._survey_lock = asyncio.Lock()
         self._surveyed_incarnation = 0
         self._environment = environment
+        self._timeouts = environment.timeouts
         self._worker = worker
         self._pacer = JobPacer(environment)
         self._list_other_nodes = list_other_nodes
@@ -69,14 +68,14 @@ class Synchronizer:
         """Return once this node and each reachable peer have caught up from each other.
 
         Otherwise this node's crash just after start-up would block its peers' catch-up.
-        Catch-up that takes longer than START_TIMEOUT_S continues in the background.
+        Catch-up that takes longer than `sync_start_s` continues in the background.
         """
-        deadline_s = asyncio.get_running_loop().time() + START_TIMEOUT_S
+        deadline_s = asyncio.get_running_loop().time() + self._timeouts.sync_start_s
         with suppress(UnavailableError):
             await self._survey_nodes()
         if not self._worker.status.peers:
             with suppress(TimeoutError):  # These passes also copy the shards of the fetched map.
-                await asyncio.wait_for(self._fetch_shard_map(), START_TIMEOUT_S)
+                await asyncio.wait_for(self._fetch_shard_map(), self._timeouts.sync_start_s)
         self._has_started_without_map = not self._worker.status.shard_map.shards
         self._worker.on_status_change = self._handle_status_change
         self._request_all_syncs()
@@ -91,7 +90,7 @@ class Synchronizer:
             return
         requests = dict.fromkeys(self._list_other_nodes(), GetProgress())
         with suppress(TimeoutError):
-            async with asyncio.timeout(START_TIMEOUT_S):
+            async with asyncio.timeout(self._timeouts.sync_start_s):
                 responses = await self._environment.broadcast(requests, lambda _: False)
                 while len(responses) == len(requests) and not self._worker.status.shard_map.shards:
                     await asyncio.sleep(FIRST_RETRY_DELAY_S)
@@ -228,7 +227,9 @@ class Synchronizer:
         """Compare digests with one peer at a time."""
         for round_index in itertools.count():
             peer_count = len(self._worker.status.peers) or 1
-            await asyncio.sleep(min(REPAIR_INTERVAL_S, MAX_REPAIR_CYCLE_S / peer_count))
+            await asyncio.sleep(
+                min(self._timeouts.sync_interval_s, MAX_REPAIR_CYCLE_S / peer_count)
+            )
             if peers := self._worker.status.peers:
                 self.request_sync(peers[round_index % len(peers)])
             if self._may_miss_maps():

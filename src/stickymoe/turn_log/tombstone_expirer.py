@@ -8,15 +8,14 @@ from contextlib import suppress
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
 from stickymoe.transport.membership.service import Membership
-from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.expiry import PERIODS_PER_LIFETIME, advance_period, is_period_over
 from stickymoe.turn_log.core.reconfiguration import REBALANCE_STEP_TIMEOUT_S
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.job_pacer import JobPacer
+from stickymoe.turn_log.node_environment import NodeEnvironment
 
 logger = logging.getLogger(__name__)
 
-MIN_POLL_INTERVAL_S = 1.0
 MAX_POLL_INTERVAL_S = 600.0
 MAX_RETRY_INTERVAL_S = 10.0
 KEYS_PER_ERASURE = 64
@@ -25,14 +24,18 @@ KEYS_PER_ERASURE = 64
 class TombstoneExpirer:
     """The first live member of the map's log ends the periods. A second one does no harm."""
 
-    def __init__(self, environment: Environment, membership: Membership, lifetime_s: float) -> None:
+    def __init__(
+        self, environment: NodeEnvironment, membership: Membership, lifetime_s: float
+    ) -> None:
         self.is_blocked = False
         self._environment = environment
         self._membership = membership
         self._lifetime_s = lifetime_s
         self._pacer = JobPacer(environment)
         interval_s = lifetime_s / PERIODS_PER_LIFETIME / 10
-        self._interval_s = min(max(interval_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
+        self._interval_s = min(
+            max(interval_s, environment.timeouts.min_expiry_interval_s), MAX_POLL_INTERVAL_S
+        )
 
     async def advance_periodically(self, fetch_time: Callable[[], Awaitable[float]]) -> None:
         while True:

@@ -5,25 +5,24 @@ from contextlib import suppress
 
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure, run_pipelined
-from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.store import DamagedEntriesError
+from stickymoe.turn_log.node_environment import NodeEnvironment
 
-SWEEP_INTERVAL_S = 3.0
 MAX_CONCURRENT_KEYS = 64
 
 
 class TombstoneSweeper:
-    def __init__(self, environment: Environment) -> None:
+    def __init__(self, environment: NodeEnvironment) -> None:
         self._environment = environment
 
     async def sweep_periodically(self) -> None:
         """A tombstone is left to its own proposer for one interval."""
         keys = set[str]()
         while True:
-            await asyncio.sleep(SWEEP_INTERVAL_S)
+            await asyncio.sleep(self._environment.timeouts.sweep_interval_s)
             async with contain_failure("complete deletions"):
                 with suppress(UnavailableError):
                     previous_keys = keys

@@ -7,11 +7,11 @@ from contextlib import asynccontextmanager, contextmanager
 from weakref import WeakValueDictionary
 
 from stickymoe.errors import LogQueueError
+from stickymoe.timeouts import LogTimeouts
 
 MAX_CALLS_PER_NODE = 32
 MAX_LARGE_READS = 4
 MAX_LARGE_READS_PER_TENANT = 3
-QUEUE_TIMEOUT_S = 5.0
 
 
 class TransferActivity:
@@ -32,9 +32,10 @@ class TransferActivity:
 
 
 class TransferLimiter:
-    """Each limit raises LogQueueError after a wait of QUEUE_TIMEOUT_S."""
+    """Each limit raises LogQueueError after a wait of `transfer_queue_s`."""
 
-    def __init__(self) -> None:
+    def __init__(self, timeouts: LogTimeouts) -> None:
+        self._timeouts = timeouts
         self._call_semaphores = defaultdict[tuple[str, bool], asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_CALLS_PER_NODE)
         )
@@ -51,7 +52,9 @@ class TransferLimiter:
         """Reads and writes load opposite directions of a link, so each has its own limit."""
         semaphore = self._call_semaphores[node, is_write]
         with self.get_activity(key).track_transfer():
-            async with _limit_wait(f"transfers of turns with node {node}"):
+            async with _limit_wait(
+                f"transfers of turns with node {node}", self._timeouts.transfer_queue_s
+            ):
                 await semaphore.acquire()
             try:
                 yield
@@ -64,7 +67,9 @@ class TransferLimiter:
         tenant = key.partition("/")[0]
         with self.get_activity(key).track_transfer():
             async with (
-                _limit_wait("of the tenant's reads of large dialogues"),
+                _limit_wait(
+                    "of the tenant's reads of large dialogues", self._timeouts.transfer_queue_s
+                ),
                 self._tenant_queues[tenant],
             ):
                 while not self._may_start_large_read(tenant):
@@ -85,9 +90,9 @@ class TransferLimiter:
 
 
 @asynccontextmanager
-async def _limit_wait(description: str) -> AsyncIterator[None]:
+async def _limit_wait(description: str, timeout_s: float) -> AsyncIterator[None]:
     try:
-        async with asyncio.timeout(QUEUE_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             yield
     except TimeoutError:
         raise LogQueueError(f"too many {description} are waiting") from None

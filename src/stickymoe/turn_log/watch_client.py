@@ -27,7 +27,6 @@ from stickymoe.turn_log.watch_server import (
     pop_keys,
 )
 
-UPDATE_INTERVAL_S = 1.0
 # In a large cluster each new key goes to other replicas, so only taking them in rotation lets keys
 # share a call. Every replica has its turn within MAX_ROTATION_INTERVALS.
 MIN_UPDATES_PER_INTERVAL = 12
@@ -110,7 +109,9 @@ class WatchClient:
                     subscription.server_id = self._membership.get_value(SERVER_ID_TOPIC, node)
                     subscription.is_updating = True
                     tasks.create_task(self._update_replica(node, subscription))
-                await asyncio.sleep(get_aligned_delay_s(UPDATE_INTERVAL_S))
+                await asyncio.sleep(
+                    get_aligned_delay_s(self._transport.timeouts.log.watch_update_interval_s)
+                )
 
     def _select_replicas(self) -> list[str]:
         """`_subscriptions` is in the order of their last updates."""

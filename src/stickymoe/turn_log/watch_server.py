@@ -22,7 +22,6 @@ from stickymoe.transport.transport import Transport
 MAX_KEYS_PER_MESSAGE = 1024
 MAX_KEYS_PER_LOOKUP = 64
 NOTIFY_TIMEOUT_S = 3.0
-NOTIFY_RETRY_INTERVAL_S = 1.0
 
 
 class WatchUpdate(msgspec.Struct, array_like=True):
@@ -139,7 +138,7 @@ class WatchServer:
             )
             watcher.were_watches_replaced = False
             while not await self._try_notify(node, notification):
-                await asyncio.sleep(NOTIFY_RETRY_INTERVAL_S)
+                await asyncio.sleep(self._transport.timeouts.log.watch_retry_interval_s)
         watcher.is_notifying = False
 
     async def _try_notify(self, node: str, notification: Notification) -> bool:

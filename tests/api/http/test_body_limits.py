@@ -88,9 +88,11 @@ async def test_a_tenant_parses_large_bodies_at_a_bounded_rate(cluster, monkeypat
     assert all(after[0] - before[1] > 0.1 for before, after in itertools.pairwise(parse_intervals))
 
 
-async def test_the_parse_rate_refuses_only_that_tenants_large_bodies(cluster, monkeypatch):
+async def test_the_parse_rate_refuses_only_that_tenants_large_bodies(
+    cluster, monkeypatch, timeouts
+):
     monkeypatch.setattr("stickymoe.api.http.request_limiter.TENANT_PARSE_BYTES_PER_S", 1)
-    monkeypatch.setattr("stickymoe.api.http.request_limiter.MAX_PARSE_WAIT_S", 0.1)
+    timeouts.http.parse_wait_s = 0.1
     large_body = TURN_BODY.ljust(100_000)
     assert (await send_body(cluster, large_body))[0] == 200
     assert (await send_body(cluster, large_body))[0] == 429

@@ -194,9 +194,9 @@ async def test_stalled_reader_has_a_bounded_buffer_and_later_gets_the_whole_repl
     assert sum(token["token_count"] for token in tokens) == 30_000
 
 
-async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path, monkeypatch):
-    monkeypatch.setattr("stickymoe.api.server.STALLED_CLIENT_TIMEOUT_MS", 500)
-    async with run_dialogue_cluster(tmp_path) as cluster:
+async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path, timeouts):
+    timeouts.http.stalled_client_s = 0.5
+    async with run_dialogue_cluster(tmp_path, timeouts=timeouts) as cluster:
         node = cluster.nodes[0]
         cluster.configure_engines(token_limit=1)
         with await open_raw_turn(node, "1.1", 30_000) as client:
@@ -210,10 +210,10 @@ async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path
 
 
 @pytest.mark.parametrize("ending", ["", "\r\n{"], ids=["headers", "body"])
-async def test_incomplete_request_times_out_and_frees_its_slot(tmp_path, monkeypatch, ending):
-    monkeypatch.setattr("stickymoe.api.server.IDLE_CONNECTION_TIMEOUT_S", 3)
-    monkeypatch.setattr("stickymoe.api.http.protocol.BODY_TIMEOUT_S", 3)
-    async with run_dialogue_cluster(tmp_path) as cluster, asyncio.timeout(60):
+async def test_incomplete_request_times_out_and_frees_its_slot(tmp_path, timeouts, ending):
+    timeouts.http.idle_connection_s = 3
+    timeouts.http.body_s = 3
+    async with run_dialogue_cluster(tmp_path, timeouts=timeouts) as cluster, asyncio.timeout(60):
         node = cluster.nodes[0]
         address = node.config.address
         reader, writer = await asyncio.open_connection(address.host, address.http_port)

@@ -85,7 +85,7 @@ async def test_buffered_bytes_outlast_the_default_shutdown_timeout(tmp_path, mon
         assert await is_body_complete(response)
 
 
-def test_unfinished_shutdown_is_aborted_by_the_budget_under_uvloop(tmp_path, monkeypatch):
+def test_unfinished_shutdown_is_aborted_by_the_budget_under_uvloop(tmp_path, monkeypatch, timeouts):
     def wait_for_close_notify(client):
         client.sendall(b"GET /v1/models HTTP/1.1\r\nHost: node\r\n\r\n")
         while client.recv(4096):
@@ -99,7 +99,7 @@ def test_unfinished_shutdown_is_aborted_by_the_budget_under_uvloop(tmp_path, mon
         return False
 
     async def send_requests():
-        async with run_dialogue_cluster(tmp_path) as cluster:
+        async with run_dialogue_cluster(tmp_path, timeouts=timeouts) as cluster:
             address = await restart_with_https(cluster.nodes[0], tmp_path)
             endpoint, context = (address.host, address.http_port), create_client_context(tmp_path)
             with contextlib.ExitStack() as stack:
@@ -111,5 +111,5 @@ def test_unfinished_shutdown_is_aborted_by_the_budget_under_uvloop(tmp_path, mon
                 assert await asyncio.to_thread(is_socket_closed, client)
 
     monkeypatch.setattr("resource.getrlimit", lambda _: (20, 20))
-    monkeypatch.setattr("stickymoe.api.server.IDLE_CONNECTION_TIMEOUT_S", 1.0)
+    timeouts.http.idle_connection_s = 1.0
     uvloop.run(send_requests())

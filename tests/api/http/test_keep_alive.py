@@ -16,8 +16,8 @@ MESSAGES = [{"role": "user", "content": "hello"}]
 
 
 @pytest.fixture(autouse=True)
-def shorten_interval(monkeypatch):
-    monkeypatch.setattr("stickymoe.dialogues.home.running_turn.KEEP_ALIVE_INTERVAL_S", INTERVAL_S)
+def shorten_interval(timeouts):
+    timeouts.dialogues.keep_alive_interval_s = INTERVAL_S
 
 
 @pytest.mark.parametrize(

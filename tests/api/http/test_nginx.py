@@ -93,10 +93,8 @@ async def test_streams_of_a_killed_node_raise(tmp_path):
 
 
 @pytest.mark.parametrize("is_relayed", [False, True], ids=["home", "relay"])
-async def test_streams_that_outlast_a_graceful_stop_raise(
-    cluster, tmp_path, monkeypatch, is_relayed
-):
-    monkeypatch.setattr("stickymoe.api.server.SHUTDOWN_TIMEOUT_S", 0.5)
+async def test_streams_that_outlast_a_graceful_stop_raise(cluster, tmp_path, timeouts, is_relayed):
+    timeouts.http.shutdown_s = 0.5
     node = cluster.nodes[0]
     await node.stop()
     await node.start()  # The server reads the timeout when it is created.

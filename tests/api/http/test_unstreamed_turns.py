@@ -54,10 +54,8 @@ async def finish_turns(cluster, turns):
 
 @requires_nginx
 @pytest.mark.parametrize("http_version", ["1.0", "1.1"])
-async def test_turns_outlast_the_read_timeout_of_nginx(
-    cluster, tmp_path, monkeypatch, http_version
-):
-    monkeypatch.setattr("stickymoe.api.http.unstreamed_reply.PADDING_INTERVAL_S", 1)
+async def test_turns_outlast_the_read_timeout_of_nginx(cluster, tmp_path, timeouts, http_version):
+    timeouts.http.padding_interval_s = 1
     async with run_nginx(
         tmp_path / "nginx", cluster.nodes[0].url, READ_TIMEOUT_S, http_version
     ) as url:
@@ -76,11 +74,11 @@ async def test_a_disconnect_cancels_the_turn(cluster):
     await cluster.wait_until_idle()
 
 
-async def test_late_failure_is_a_status_unless_padding_has_begun(cluster, monkeypatch):
+async def test_late_failure_is_a_status_unless_padding_has_begun(cluster, timeouts):
     cluster.configure_engines(token_limit=5, forced_reply=REPLY.encode())
     unpadded = cluster.nodes[0].put_turn("unpadded", 0, stream=False)
     await wait_until(lambda: count_running_generations(cluster) == 1)
-    monkeypatch.setattr("stickymoe.api.http.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
+    timeouts.http.padding_interval_s = 0.001
     padded = start_turns(cluster, cluster.nodes[0].url)
     await wait_until(lambda: count_running_generations(cluster) == 4)
     cluster.configure_engines(failure=UnavailableError("no replica"))
@@ -88,11 +86,11 @@ async def test_late_failure_is_a_status_unless_padding_has_begun(cluster, monkey
     assert list(map(type, errors)) == [UnavailableError] + [aiohttp.ClientPayloadError] * 3
 
 
-async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cluster, monkeypatch):
+async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cluster, timeouts):
     """An SDK retries a connection error, which would save the deleted history again."""
     cluster.configure_engines(forced_reply=REPLY.encode())
     node = cluster.nodes[0]
-    monkeypatch.setattr("stickymoe.api.http.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
+    timeouts.http.padding_interval_s = 0.001
     cluster.configure_engines(token_limit=5)
     async with cluster.session.post(
         f"{node.url}/v1/chat/completions",

@@ -5,7 +5,6 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.home import aborted_turns
 from stickymoe.dialogues.messages import MAX_REPEATED_MESSAGE_CHARACTERS
 from stickymoe.errors import BusyError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
@@ -21,9 +20,11 @@ HELLO = build_messages("hello")
 
 
 @pytest.fixture
-async def cluster(tmp_path):
+async def cluster(tmp_path, timeouts):
     """Each digest has its hint at three of five nodes, and a miss stays at its entry node."""
-    async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(5)) as running_cluster:
+    async with run_dialogue_cluster(
+        tmp_path, create_nearest_home_topology(5), timeouts
+    ) as running_cluster:
         yield running_cluster
 
 
@@ -105,9 +106,9 @@ async def test_stopped_turn_leaves_the_cache_to_the_next_and_hides_its_message(c
     assert list_cache_ids(cluster) == [reply.dialogue_id]
 
 
-async def test_stopped_turn_gives_the_cache_back_without_its_text(cluster, monkeypatch):
-    monkeypatch.setattr(aborted_turns, "UNSAVED_CACHE_TTL_S", 0)
-    monkeypatch.setattr(aborted_turns, "RELEASE_DELAY_S", 0)
+async def test_stopped_turn_gives_the_cache_back_without_its_text(cluster, timeouts):
+    timeouts.dialogues.unsaved_cache_ttl_s = 0
+    timeouts.dialogues.release_delay_s = 0
     home, message = cluster.nodes[0], "x" * BLOCK_SIZE
     first = await SENDER.send(home, build_messages(message))
     async with run_paused_response(cluster, build_messages(message, first.text, "secret")):
@@ -119,11 +120,9 @@ async def test_stopped_turn_gives_the_cache_back_without_its_text(cluster, monke
 
 
 @pytest.mark.parametrize("is_copied", [False, True], ids=["renamed", "copied"])
-async def test_cache_of_a_stopped_turn_ends_with_its_sources_deletion(
-    cluster, monkeypatch, is_copied
-):
-    for name, value in (("SOURCE_CHECK_INTERVAL_S", 0.05), ("UNSAVED_CACHE_TTL_S", 3600)):
-        monkeypatch.setattr(aborted_turns, name, value)
+async def test_cache_of_a_stopped_turn_ends_with_its_sources_deletion(cluster, timeouts, is_copied):
+    timeouts.dialogues.source_check_interval_s = 0.05
+    timeouts.dialogues.unsaved_cache_ttl_s = 3600
     home, message = cluster.nodes[0], "x" * BLOCK_SIZE
     source = await SENDER.send(home, build_messages(message))
     messages = build_messages(message, source.text, "next")

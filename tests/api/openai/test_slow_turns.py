@@ -7,8 +7,6 @@ import math
 import aiohttp
 import pytest
 
-from stickymoe.api.http import unstreamed_reply
-from stickymoe.api.openai import reply_writer
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.errors import BusyError, ContextLengthExceededError
@@ -16,9 +14,9 @@ from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 
 CLIENT_SILENCE_TIMEOUT_S = 15
-# Below `PADDING_INTERVAL_S`, after which every unstreamed turn gets its headers.
+# Below `padding_interval_s`, after which every unstreamed turn gets its headers.
 HEADER_TIMEOUT_S = 40
-# Outlasts an `UNKEYED_SILENCE_TIMEOUT_S` of 0, whose timer starts earlier on the same event loop.
+# Outlasts an `unkeyed_silence_s` of 0, whose timer starts earlier on the same event loop.
 LATE_REFUSAL_DELAY_S = 0.5
 
 pytestmark = pytest.mark.parametrize("is_streamed", [True, False])
@@ -40,15 +38,14 @@ class MethodBarrier:
 
 
 @pytest.fixture
-def assume_earlier_disconnect(monkeypatch):
-    monkeypatch.setattr(reply_writer, "DISCONNECT_TTL_S", math.inf)
+def assume_earlier_disconnect(timeouts):
+    timeouts.http.disconnect_ttl_s = math.inf
 
 
 @pytest.fixture
-def expire_silence_timeout(monkeypatch, assume_earlier_disconnect):
-    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
-    for module in (reply_writer, unstreamed_reply):
-        monkeypatch.setattr(module, "KEEP_ALIVE_INTERVAL_S", 0.01)
+def expire_silence_timeout(timeouts, assume_earlier_disconnect):
+    timeouts.http.unkeyed_silence_s = 0
+    timeouts.dialogues.keep_alive_interval_s = 0.01
 
 
 def start_request(cluster, is_streamed, *texts, node_index=0):
@@ -120,12 +117,12 @@ async def test_refusal_after_the_headers_is_not_a_reply(
         assert json.loads(body.partition(prefix)[2])["error"]["code"] == error_type.code
 
 
-async def test_late_refusal_is_an_explicit_busy(cluster, monkeypatch, is_streamed):
+async def test_late_refusal_is_an_explicit_busy(cluster, monkeypatch, timeouts, is_streamed):
     async def refuse_turn(*_):
         await asyncio.sleep(LATE_REFUSAL_DELAY_S)
         raise BusyError("refused")
 
-    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    timeouts.http.unkeyed_silence_s = 0
     monkeypatch.setattr(DialogueService, "route_turn", refuse_turn)
     for _ in range(2):
         async with await start_request(cluster, is_streamed, "a") as response:
@@ -133,7 +130,7 @@ async def test_late_refusal_is_an_explicit_busy(cluster, monkeypatch, is_streame
             assert b'"busy"' in await response.read()
 
 
-async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_streamed):
+async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, timeouts, is_streamed):
     outcomes = asyncio.Queue()
 
     async def delay_turn(_service, call, *_):
@@ -146,7 +143,7 @@ async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_s
         finally:
             outcomes.put_nowait("cancelled")
 
-    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    timeouts.http.unkeyed_silence_s = 0
     monkeypatch.setattr(DialogueService, "route_turn", delay_turn)
     attempt = start_request(cluster, False, "a")
     assert await outcomes.get() == "silent"
@@ -159,7 +156,9 @@ async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_s
             assert response.status == 200 and await response.content.readany()
 
 
-async def test_retry_at_another_node_is_kept_alive(request, cluster, monkeypatch, is_streamed):
+async def test_retry_at_another_node_is_kept_alive(
+    request, cluster, monkeypatch, timeouts, is_streamed
+):
     async def refuse_turn(*_):
         await asyncio.sleep(LATE_REFUSAL_DELAY_S)
         if not is_silent.is_set():
@@ -171,7 +170,7 @@ async def test_retry_at_another_node_is_kept_alive(request, cluster, monkeypatch
         reason = "journal/bugs/silent-history-lookup.md"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     is_silent = asyncio.Event()
-    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    timeouts.http.unkeyed_silence_s = 0
     monkeypatch.setattr(DialogueService, "route_turn", refuse_turn)
     attempt = start_request(cluster, False, "a")
     await is_silent.wait()

@@ -72,14 +72,14 @@ async def test_saturated_node_refuses_a_wrong_key_as_unauthorized(cluster, key):
 
 
 @pytest.fixture
-async def received_requests(cluster, monkeypatch):
+async def received_requests(cluster, timeouts):
     """Yield the log requests of the last node, which is slow and owes the first some responses."""
 
     async def record_request(peer, request):
         requests.append(request)
         return await slow_node.log._server.handle_request(peer, request)
 
-    monkeypatch.setattr(node_environment, "CONGESTED_CALL_DELAY_S", 60)
+    timeouts.log.congested_call_delay_s = 60
     (caller, _, slow_node), requests = cluster.nodes, []
     slow_node.transport.register_stream(WAIT_FOREVER, lambda *_: asyncio.Event().wait())
     for request_type in Read, Purge:
@@ -105,11 +105,11 @@ async def test_congested_replica_gets_deletions_but_no_redundant_reads(cluster, 
 
 @pytest.mark.parametrize("is_silent", [False, True])
 async def test_congested_replica_votes_when_a_quorum_needs_it(
-    cluster, received_requests, monkeypatch, is_silent
+    cluster, received_requests, timeouts, is_silent
 ):
     caller, other, slow_node = cluster.nodes
     if is_silent:
-        monkeypatch.setattr(node_environment, "CONGESTED_CALL_DELAY_S", 0.01)
+        timeouts.log.congested_call_delay_s = 0.01
         other.set_isolated(True)
     else:
         await other.stop()

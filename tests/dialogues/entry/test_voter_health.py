@@ -3,16 +3,15 @@
 import asyncio
 import threading
 
-from stickymoe.turn_log import abstentions
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.waiting import wait_until
 
 
-async def test_restart_during_an_outage_does_not_end_its_report(tmp_path, monkeypatch):
-    monkeypatch.setattr(abstentions, "MIN_DURATION_S", 0.1)
-    async with run_dialogue_cluster(tmp_path, create_topology(3)) as cluster:
+async def test_restart_during_an_outage_does_not_end_its_report(tmp_path, timeouts):
+    timeouts.log.abstention_delay_s = 0.1
+    async with run_dialogue_cluster(tmp_path, create_topology(3), timeouts) as cluster:
         running, restarted, stopped = cluster.nodes
         await stopped.stop()
         await restarted.stop()
@@ -32,15 +31,15 @@ async def test_restart_during_an_outage_does_not_end_its_report(tmp_path, monkey
         )
 
 
-async def test_nodes_whose_logs_are_opening_form_no_quorum(tmp_path, monkeypatch):
+async def test_nodes_whose_logs_are_opening_form_no_quorum(tmp_path, monkeypatch, timeouts):
     open_store, may_open = LogFile.open_store, threading.Event()
 
     def open_store_late(log_file):
         may_open.wait()
         return open_store(log_file)
 
-    monkeypatch.setattr(abstentions, "MIN_DURATION_S", 0.1)
-    async with run_dialogue_cluster(tmp_path, create_topology(3)) as cluster:
+    timeouts.log.abstention_delay_s = 0.1
+    async with run_dialogue_cluster(tmp_path, create_topology(3), timeouts) as cluster:
         running, *restarted = cluster.nodes
         for node in restarted:
             await node.stop()

@@ -100,9 +100,9 @@ async def cancel_first_turn(cluster, home):
     home.engine.token_limit = math.inf
 
 
-async def test_a_home_keeps_the_cache_of_a_cancelled_first_turn_for_its_retry(cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.RELEASE_DELAY_S", 0)
-    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.UNSAVED_CACHE_TTL_S", 3)
+async def test_a_home_keeps_the_cache_of_a_cancelled_first_turn_for_its_retry(cluster, timeouts):
+    timeouts.dialogues.release_delay_s = 0
+    timeouts.dialogues.unsaved_cache_ttl_s = 3
     home = cluster.nodes[0]
     await cancel_first_turn(cluster, home)
     await asyncio.sleep(0.2)
@@ -112,11 +112,9 @@ async def test_a_home_keeps_the_cache_of_a_cancelled_first_turn_for_its_retry(cl
 
 
 @pytest.mark.parametrize("is_isolated", [False, True])
-async def test_the_cache_of_a_dialogue_that_is_never_saved_expires(
-    cluster, monkeypatch, is_isolated
-):
-    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.RELEASE_DELAY_S", 0.2)
-    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.UNSAVED_CACHE_TTL_S", 0.5)
+async def test_the_cache_of_a_dialogue_that_is_never_saved_expires(cluster, timeouts, is_isolated):
+    timeouts.dialogues.release_delay_s = 0.2
+    timeouts.dialogues.unsaved_cache_ttl_s = 0.5
     home = cluster.nodes[0]
     await cancel_first_turn(cluster, home)
     home.set_isolated(is_isolated)

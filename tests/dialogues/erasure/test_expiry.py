@@ -7,7 +7,6 @@ import pytest
 
 from stickymoe.errors import NotFoundError
 from stickymoe.schema import PageQuery
-from stickymoe.turn_log import tombstone_expirer
 from stickymoe.turn_log.core.expiry import advance_period
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.service import SECONDS_PER_DAY
@@ -52,11 +51,11 @@ async def count_heads(node, key):
     )
 
 
-async def test_tombstone_lasts_its_lifetime_and_then_leaves_every_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(tombstone_expirer, "MIN_POLL_INTERVAL_S", 0.1)
+async def test_tombstone_lasts_its_lifetime_and_then_leaves_every_disk(tmp_path, timeouts):
+    timeouts.log.min_expiry_interval_s = 0.1
     lifetime_s = 3
     topology = create_nearest_home_topology(3, tombstone_days=lifetime_s / SECONDS_PER_DAY)
-    async with run_dialogue_cluster(tmp_path, topology) as cluster:
+    async with run_dialogue_cluster(tmp_path, topology, timeouts) as cluster:
         node = cluster.nodes[0]
         await node.put_turn("a", 0, "first")
         start_s = time.time()
@@ -71,8 +70,8 @@ async def test_tombstone_lasts_its_lifetime_and_then_leaves_every_disk(tmp_path,
         assert [turn.message for turn in (await node.client.get_dialogue("a")).turns] == ["second"]
 
 
-async def test_status_shows_that_tombstones_wait_for_a_replica(tmp_path, monkeypatch):
-    monkeypatch.setattr(tombstone_expirer, "MIN_POLL_INTERVAL_S", 0.1)
+async def test_status_shows_that_tombstones_wait_for_a_replica(tmp_path, timeouts):
+    timeouts.log.min_expiry_interval_s = 0.1
     topology = create_nearest_home_topology(3, tombstone_days=3 / SECONDS_PER_DAY)
     async with run_dialogue_cluster(tmp_path, topology) as cluster:
         absent, *others = cluster.nodes

@@ -29,10 +29,6 @@ async def expire_turns_before(cluster, cutoff_s):
     await sweep_logs(cluster)
 
 
-def set_clock_offset(node, offset_s):
-    node.dialogues.clock.read_local_clock = lambda: time.time() + offset_s
-
-
 async def test_idle_dialogue_and_its_cache_are_deleted_in_the_background(tmp_path):
     assert create_topology().retention_days is None
     topology = create_topology(retention_days=1 / 86_400)
@@ -103,7 +99,7 @@ async def test_one_wrong_clock_neither_shortens_nor_extends_retention(
 
     def set_elapsed_time(elapsed_s):
         for node in cluster.nodes:
-            set_clock_offset(node, elapsed_s + error_s * (node is wrong_node))
+            node.clock_offset_s = elapsed_s + error_s * (node is wrong_node)
 
     set_elapsed_time(0)
     await home.dialogues.clock.fetch_confirmed_time()
@@ -121,9 +117,9 @@ async def test_a_slow_home_that_reaches_only_one_site_uses_the_later_clock(clust
     home, peer, lost = cluster.nodes
     await lost.stop()
     home.dialogues.clock._samples_by_site.clear()
-    set_clock_offset(home, -100 * RETENTION_S)
+    home.clock_offset_s = -100 * RETENTION_S
     assert (await home.put_turn("d", 0)).home == home.site
-    set_clock_offset(home, 0)
+    home.clock_offset_s = 0
     await peer.dialogues.retention.delete_idle_dialogues(RETENTION_S)
     await verify_history(home, "d", 1)
 
@@ -150,7 +146,7 @@ async def test_a_pause_of_both_clocks_during_a_turn_does_not_shorten_retention(c
     running = home.put_turn("d", 0)
     await running.wait_for_tokens(5)
     for node in cluster.nodes[1:]:
-        set_clock_offset(node, pause_s)
+        node.clock_offset_s = pause_s
     cluster.configure_engines(token_limit=math.inf)
     assert (await running).home == home.site
     for node in cluster.nodes[1:]:
@@ -175,7 +171,7 @@ async def test_the_longest_retention_of_the_replicas_applies(cluster, other_peri
     await stale.put_turn("d", 0)
     await restart_with_retention(cluster, (RETENTION_S, *other_periods_s))
     for node in cluster.nodes:
-        set_clock_offset(node, 2 * RETENTION_S)
+        node.clock_offset_s = 2 * RETENTION_S
     await stale.dialogues.retention.delete_idle_dialogues(RETENTION_S)
     await verify_history(stale, "d", 1)
 
@@ -201,7 +197,7 @@ async def test_a_fenced_process_expires_nothing(cluster, monkeypatch):
 async def test_one_fast_clock_deletes_nothing(cluster):
     node = cluster.nodes[0]
     await node.put_turn("d", 0)
-    set_clock_offset(node, 100 * RETENTION_S)
+    node.clock_offset_s = 100 * RETENTION_S
     await node.dialogues.retention.delete_idle_dialogues(RETENTION_S)
     await verify_history(node, "d", 1)
     node.set_isolated(True)

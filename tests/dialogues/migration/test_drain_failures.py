@@ -16,8 +16,8 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)
-def prefer_recomputation(monkeypatch):
-    monkeypatch.setattr(drain, "RETRY_INTERVAL_S", 0.02)
+def prefer_recomputation(monkeypatch, timeouts):
+    timeouts.dialogues.drain_retry_interval_s = 0.02
     monkeypatch.setattr(CopyCosts, "is_copy_faster", lambda *_: False)
 
 
@@ -38,8 +38,8 @@ async def test_a_dialogue_over_the_context_limit_moves_without_its_cache(cluster
 
 
 @pytest.mark.parametrize("error_type", [BusyError, InvalidRequestError])
-async def test_a_recomputation_is_not_repeated_without_limit(cluster, monkeypatch, error_type):
-    monkeypatch.setattr(drain, "RECOMPUTE_RETRY_TIMEOUT_S", 0.1)
+async def test_a_recomputation_is_not_repeated_without_limit(cluster, timeouts, error_type):
+    timeouts.dialogues.recompute_retry_s = 0.1
     source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
     cluster.configure_engines(refusal=error_type("refused"))
     await assert_drain_moves_dialogue(cluster, source)
@@ -90,9 +90,9 @@ async def test_slow_recomputations_after_failed_copies_delay_no_other_move(clust
     await wait_until(lambda: cluster.count_generations() == 2 * dialogue_count)
 
 
-async def test_a_recomputation_after_failed_copies_has_a_time_limit(cluster, monkeypatch):
+async def test_a_recomputation_after_failed_copies_has_a_time_limit(cluster, monkeypatch, timeouts):
     source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
-    monkeypatch.setattr(drain, "RECOMPUTE_RETRY_TIMEOUT_S", 0.1)
+    timeouts.dialogues.recompute_retry_s = 0.1
     start_drain_to_overloaded_targets(cluster, source, monkeypatch)
     await wait_until(lambda: source.dialogues.drainer.get_status().moved_dialogues == 1)
 
@@ -152,7 +152,9 @@ async def test_small_caches_are_copied_to_one_target_concurrently(cluster, monke
     await wait_until(lambda: len(copied_keys) == drain.MAX_CONCURRENT_MOVES)
 
 
-async def test_copies_that_would_fill_a_small_target_run_one_at_a_time(tmp_path, monkeypatch):
+async def test_copies_that_would_fill_a_small_target_run_one_at_a_time(
+    tmp_path, monkeypatch, timeouts
+):
     async def record_copy(peer, _key):
         running_counts[peer] += 1
         observed_counts.append(running_counts[peer])
@@ -161,7 +163,7 @@ async def test_copies_that_would_fill_a_small_target_run_one_at_a_time(tmp_path,
         return True
 
     topology = create_topology(3, site_fields={"kv_memory_mib": 4}, max_context_tokens=4096)
-    async with run_dialogue_cluster(tmp_path, topology) as cluster:
+    async with run_dialogue_cluster(tmp_path, topology, timeouts) as cluster:
         source, running_counts, observed_counts = cluster.nodes[0], Counter(), []
         for node in cluster.nodes[1:]:
             node.forecast.meets_slo = False

@@ -17,8 +17,10 @@ KEY, MESSAGE = "alice/a", "x" * 1000
 
 
 @pytest.fixture
-async def cluster(tmp_path):
-    async with run_dialogue_cluster(tmp_path, create_topology(3, {"node_count": 2})) as running:
+async def cluster(tmp_path, timeouts):
+    async with run_dialogue_cluster(
+        tmp_path, create_topology(3, {"node_count": 2}), timeouts
+    ) as running:
         yield running
 
 
@@ -67,8 +69,8 @@ async def test_a_mirror_that_cannot_serve_at_once_leaves_the_turn_to_the_home(cl
     assert count_requests(home, mirror) == [2, 0]
 
 
-async def test_a_duplicate_joins_its_turn_at_a_home_that_has_become_slow(cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.dialogues.migration.mirror_switch.RELEASE_TIMEOUT_S", 30)
+async def test_a_duplicate_joins_its_turn_at_a_home_that_has_become_slow(cluster, timeouts):
+    timeouts.dialogues.mirror_release_s = 30
     home, mirror, other = await start_mirrored_dialogue(cluster)
     home.engine.token_limit = 3
     original = other.put_turn("a", 1)

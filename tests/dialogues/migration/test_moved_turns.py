@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.home import lifecycle, state, turn_finder
+from stickymoe.dialogues.home import lifecycle
 from stickymoe.errors import BusyError
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
@@ -13,8 +13,8 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)
-def move_at_once(monkeypatch):
-    monkeypatch.setattr(state, "MOVE_DELAY_S", 0.01)
+def move_at_once(timeouts):
+    timeouts.dialogues.move_delay_s = 0.01
 
 
 def get_forced_counts(cluster):
@@ -66,7 +66,9 @@ async def test_openai_request_moves_with_its_cache(cluster):
 
 
 @pytest.mark.parametrize("paused_method", ["run_turn", "_complete_turn"])
-async def test_background_response_is_found_while_it_moves(cluster, monkeypatch, paused_method):
+async def test_background_response_is_found_while_it_moves(
+    cluster, monkeypatch, timeouts, paused_method
+):
     home, is_paused, may_continue = cluster.nodes[0], asyncio.Event(), asyncio.Event()
     original = getattr(lifecycle.Home, paused_method)
 
@@ -77,7 +79,7 @@ async def test_background_response_is_found_while_it_moves(cluster, monkeypatch,
         await may_continue.wait()
         return await original(new_home, *arguments)
 
-    monkeypatch.setattr(turn_finder, "MOVE_TTL_S", 600)
+    timeouts.dialogues.move_ttl_s = 600
     home.engine.token_limit = 5
     async with create_client(home.url) as client:
         created = await client.responses.create(

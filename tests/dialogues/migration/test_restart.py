@@ -8,7 +8,6 @@ import pytest
 
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
-from stickymoe.dialogues.migration import drain
 from stickymoe.dialogues.migration.drain import ADOPT, AdoptRequest
 from stickymoe.engine.interface import EngineLoad
 from stickymoe.errors import BusyError
@@ -19,8 +18,8 @@ FIRST_TURN_TOKENS = 19
 
 
 @pytest.fixture(autouse=True)
-def shorten_retry_interval(monkeypatch):
-    monkeypatch.setattr(drain, "RETRY_INTERVAL_S", 0.02)
+def shorten_retry_interval(timeouts):
+    timeouts.dialogues.drain_retry_interval_s = 0.02
 
 
 async def restart_node(cluster, node):

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.dialogues.relay import reply_backups
 from stickymoe.dialogues.relay.reply_backups import select_backup_nodes
 from stickymoe.errors import BusyError, UnavailableError
 from tests.support.configs import create_nearest_home_topology, create_node_configs
@@ -14,10 +13,10 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-async def cluster(tmp_path, monkeypatch):
-    monkeypatch.setattr(reply_backups, "BACKUP_INTERVAL_S", 0.1)
+async def cluster(tmp_path, timeouts):
+    timeouts.dialogues.reply_backup_interval_s = 0.1
     topology = create_nearest_home_topology(3, {"node_count": 2})
-    async with run_dialogue_cluster(tmp_path, topology) as running_cluster:
+    async with run_dialogue_cluster(tmp_path, topology, timeouts) as running_cluster:
         yield running_cluster
 
 
@@ -76,8 +75,8 @@ async def test_a_backup_outlasts_a_refusal_but_not_a_failed_attempt(
     assert set(list_forced_counts(survivors)) == {expected_count}
 
 
-async def test_a_backup_expires(cluster, monkeypatch):
-    monkeypatch.setattr(reply_backups, "_EXPIRY_INTERVAL_S", 0.01)
+async def test_a_backup_expires(cluster, timeouts):
+    timeouts.dialogues.reply_expiry_interval_s = 0.01
     await break_stream(cluster, 0, 1)
     for backup in get_backups(cluster.nodes[2]).values():
         backup.expiry_s = 0

@@ -23,9 +23,10 @@ from stickymoe.errors import (
     UnavailableError,
 )
 from stickymoe.schema import MAX_BODY_BYTES, ErrorDetail, ErrorEvent
+from stickymoe.timeouts import Timeouts
 
 MAX_WRITE_BYTES = 64 << 10
-BODY_TIMEOUT_S = 60.0
+TIMEOUTS_KEY = web.AppKey("timeouts", Timeouts)
 BODY_KEY = web.RequestKey("body", bytes)
 # A message about one field begins with its name.
 _PARAMETER_PATTERN = re.compile(r"(?:unknown field ')?(?!body=)(\w+)(?:'?=|\[| has | is nested)")
@@ -72,16 +73,16 @@ async def read_body(request: web.Request, on_size: Callable[[int], None] | None 
             on_size(byte_count)
 
     check_size(request.content_length or 0)
-    body = bytearray()
+    body, timeout_s = bytearray(), request.app[TIMEOUTS_KEY].http.body_s
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             while chunk := await request.content.readany():
                 body += chunk
                 check_size(len(body))
     except web.RequestPayloadError as error:
         raise InvalidRequestError(f"the request body cannot be decoded: {error}") from None
     except TimeoutError:
-        raise InvalidRequestError(f"the body is incomplete after {BODY_TIMEOUT_S:g} s") from None
+        raise InvalidRequestError(f"the body is incomplete after {timeout_s:g} s") from None
     request[BODY_KEY] = bytes(body)
     return request[BODY_KEY]
 

@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from stickymoe.api.http.body_decoding import count_json_values, decompress_body
-from stickymoe.api.http.protocol import BODY_KEY, authenticate_caller, read_body
+from stickymoe.api.http.protocol import BODY_KEY, TIMEOUTS_KEY, authenticate_caller, read_body
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.entry.tenant_usage import RequestUsage, TenantUsageTable
 from stickymoe.errors import BusyError
@@ -27,7 +27,6 @@ MAX_UNPACED_BODY_BYTES = 16 << 10
 # A parsed JSON value takes about as much memory and time as this much text.
 JSON_VALUE_BYTES = 64
 TENANT_PARSE_BYTES_PER_S = 32 << 20
-MAX_PARSE_WAIT_S = 5.0
 # A function that counts a response's bytes until its handler returns. It may raise BusyError.
 RESERVE_BYTES_KEY = web.RequestKey[Callable[[int], None]]("reserve_bytes")
 # Set for a request over a limit, which must get `busy` unless it is a replay.
@@ -135,7 +134,7 @@ async def _admit_large_body(
     Parsing runs on the event loop, where consecutive bodies would delay heartbeats and votes.
     """
     try:
-        async with asyncio.timeout(MAX_PARSE_WAIT_S):
+        async with asyncio.timeout(request.app[TIMEOUTS_KEY].http.parse_wait_s):
             await parse_lock.acquire()
     except TimeoutError:
         raise BusyError(

@@ -10,16 +10,14 @@ import msgspec
 from aiohttp import web
 
 from stickymoe.api.http.protocol import (
+    TIMEOUTS_KEY,
     create_json_response,
     send_chunked_headers,
     to_error_event,
     to_service_error,
 )
-from stickymoe.dialogues.home.running_turn import KEEP_ALIVE_INTERVAL_S
 from stickymoe.errors import RetryableError
 
-# Below the 60 s for which nginx waits for a byte by default. A proxy need not identify itself.
-PADDING_INTERVAL_S = 50.0
 # Makes the body invalid JSON, since an SDK returns any JSON with status 200 as a success.
 LATE_ERROR_PREFIX = b"error: "
 
@@ -36,12 +34,13 @@ async def send_unstreamed_reply(
 
     Padding also starts when `wait_for_early_padding` returns. The headers must then be known.
     """
+    interval_s = request.app[TIMEOUTS_KEY].http.padding_interval_s
     turn = asyncio.create_task(build_body)
     triggers = [asyncio.create_task(wait_for_early_padding())] if wait_for_early_padding else []
     try:
         while not turn.done():
             await asyncio.wait(
-                [turn, *triggers], timeout=PADDING_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                [turn, *triggers], timeout=interval_s, return_when=asyncio.FIRST_COMPLETED
             )
             if not turn.done() and get_headers() is not None:
                 return await _send_padded_body(request, turn, get_headers)
@@ -69,7 +68,9 @@ async def _send_padded_body(
     while not turn.done():
         with contextlib.suppress(ConnectionError):
             await response.write(b" ")
-        await asyncio.wait([turn], timeout=KEEP_ALIVE_INTERVAL_S)
+        await asyncio.wait(
+            [turn], timeout=request.app[TIMEOUTS_KEY].dialogues.keep_alive_interval_s
+        )
     try:
         body: bytes | None = msgspec.json.encode(turn.result())
     except Exception as error:

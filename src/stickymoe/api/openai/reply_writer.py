@@ -9,21 +9,16 @@ from typing import Protocol
 from aiohttp import web
 
 from stickymoe.api.http.event_stream import EventStream
-from stickymoe.api.http.protocol import to_error_event, to_service_error
+from stickymoe.api.http.protocol import TIMEOUTS_KEY, to_error_event, to_service_error
 from stickymoe.api.http.response_headers import IS_REPLAY_KEY
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.entry.chat_service import ChatCall
-from stickymoe.dialogues.home.running_turn import KEEP_ALIVE_INTERVAL_S
 from stickymoe.dialogues.messages import TextSink
 from stickymoe.dialogues.storage.request_ids import Position, build_public_id
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent, ErrorDetail
 
-# A retry without an idempotency key repeats every step, so a client's read timeout could end each
-# attempt. Exceeds the quorum timeouts of two homes, whose error thus keeps its status.
-UNKEYED_SILENCE_TIMEOUT_S = 12.0
-# How long, and for how many unstreamed requests, a node remembers that the client disconnected.
-DISCONNECT_TTL_S = 300.0
+# For how many unstreamed requests a node remembers that the client disconnected.
 DISCONNECT_CACHE_CAPACITY = 10_000
 
 TurnRunner = Callable[[ChatCall, TextSink | None], Awaitable[CompleteEvent]]
@@ -59,6 +54,7 @@ class ReplyWriter:
         disconnect_times_s: LruCache[float],
     ) -> None:
         self._request = request
+        self._timeouts = request.app[TIMEOUTS_KEY]
         self._call = call
         self._disconnect_times_s = disconnect_times_s
         self._request_digest: str | None = None
@@ -85,20 +81,20 @@ class ReplyWriter:
 
         Padding needs status 200, so any other client keeps the status of a late error instead.
         """
-        await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
+        await asyncio.sleep(self._timeouts.http.unkeyed_silence_s)
         self._request_digest = self._call.request_digest
         disconnect_time_s = self._disconnect_times_s.get(self._request_digest) or -math.inf
-        if time.monotonic() - disconnect_time_s > DISCONNECT_TTL_S:
+        if time.monotonic() - disconnect_time_s > self._timeouts.http.disconnect_ttl_s:
             await asyncio.Event().wait()
 
     async def _run_with_keep_alives(
         self, run_turn: TurnRunner, stream: EventStream
     ) -> CompleteEvent:
         async def send_keep_alives() -> None:
-            await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
+            await asyncio.sleep(self._timeouts.http.unkeyed_silence_s)
             while True:
                 stream.write_text("", 0)
-                await asyncio.sleep(KEEP_ALIVE_INTERVAL_S)
+                await asyncio.sleep(self._timeouts.dialogues.keep_alive_interval_s)
 
         if self._call.idempotency_key:
             return await run_turn(self._call, stream.write_text)

@@ -5,7 +5,7 @@ import contextlib
 
 from stickymoe.dialogues.home.history_matcher import HistoryMatch
 from stickymoe.dialogues.home.running_turn import RunningTurn
-from stickymoe.dialogues.home.state import RELEASE_DELAY_S, HomeState
+from stickymoe.dialogues.home.state import HomeState
 from stickymoe.dialogues.keys import (
     DialogueKey,
     build_dialogue_key,
@@ -21,15 +21,12 @@ from stickymoe.errors import (
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog
 
-# The client of an unsaved first turn may retry it, but may have no id with which to delete it.
-UNSAVED_CACHE_TTL_S = 60.0
-SOURCE_CHECK_INTERVAL_S = 10.0
-
 
 class AbortedTurns:
     def __init__(self, node_name: str, state: HomeState, tasks: TaskSet) -> None:
         self._node_name = node_name
         self._state = state
+        self._timeouts = state.timeouts
         self._tasks = tasks
         self._release_tasks: dict[DialogueKey, asyncio.Task[None]] = {}
 
@@ -77,21 +74,23 @@ class AbortedTurns:
                 is_ended = key == call.key and (view.payloads or is_revoked(call, view))
                 if view.is_deleted or is_ended:
                     return
-            await asyncio.sleep(SOURCE_CHECK_INTERVAL_S)
+            await asyncio.sleep(self._timeouts.source_check_interval_s)
 
     async def _release_unless_home(
         self, call: TurnCall, source_keys: list[DialogueKey], may_keep_cache: bool
     ) -> None:
         """The cache holds the text of `source_keys`, whose deletion no watch reports."""
         key = call.key
-        await asyncio.sleep(RELEASE_DELAY_S)
+        await asyncio.sleep(self._timeouts.release_delay_s)
         view = self._state.open_view(key)
         with contextlib.suppress(RetryableError):
             await view.read()
         is_unsaved = view.home == self._node_name and not (view.payloads or view.is_deleted)
         if is_unsaved and may_keep_cache:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(UNSAVED_CACHE_TTL_S - RELEASE_DELAY_S):
+                async with asyncio.timeout(
+                    self._timeouts.unsaved_cache_ttl_s - self._timeouts.release_delay_s
+                ):
                     await self._wait_for_deletion(call, source_keys)
         while self._state.has_running_turn(key):
             await self._state.wait_for_turn(key)

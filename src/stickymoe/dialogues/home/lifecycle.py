@@ -43,6 +43,7 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.tasks import TaskSet
+from stickymoe.timeouts import DialogueTimeouts
 from stickymoe.turn_log.service import DialogueLog, HistoryToken, TurnLog
 
 
@@ -80,9 +81,12 @@ class Home(HomeState):
         hints: ConversationHints,
         checkpoints: CheckpointIndex,
         clock: ClusterClock,
+        timeouts: DialogueTimeouts,
         tasks: TaskSet,
     ) -> None:
-        super().__init__(config, engine, caches, turn_log, balancer, hints, checkpoints, clock)
+        super().__init__(
+            config, engine, caches, turn_log, balancer, hints, checkpoints, clock, timeouts
+        )
         self.codec = codec
         self.user_index = UserIndex(turn_log)
         self.saver = TurnSaver(config.address, codec, turn_log, self.user_index, clock)
@@ -265,6 +269,7 @@ class Home(HomeState):
             generation_request,
             self._engine,
             self.codec.tokenizer,
+            self.timeouts,
             request.arrival_ns,
         )
         if not turn.was_admitted:

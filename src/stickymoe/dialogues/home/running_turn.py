@@ -26,9 +26,9 @@ from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
 from stickymoe.schema import TurnTrace
 from stickymoe.ticks import extend_to_tick_s
+from stickymoe.timeouts import DialogueTimeouts
 
 MAX_ATTACHED_REQUESTS = 256
-KEEP_ALIVE_INTERVAL_S = 4.0
 _SLOW_FIRST_TOKEN_NS = 280_000_000
 
 logger = logging.getLogger(__name__)
@@ -51,6 +51,7 @@ class RunningTurn:
         request: GenerationRequest,
         engine: InferenceEngine,
         tokenizer: ChatTokenizer,
+        timeouts: DialogueTimeouts,
         arrival_ns: int | None = None,
     ) -> None:
         self._submit_ns = time.monotonic_ns()
@@ -63,6 +64,7 @@ class RunningTurn:
         self.request = request
         self.outcome: asyncio.Future[TurnOutcome] = asyncio.get_running_loop().create_future()
         self._tokenizer = tokenizer
+        self._timeouts = timeouts
         self._decoder = StopDecoder(tokenizer.create_decoder(), resolved_input.stop)
         self._is_background = False
         self._kept_token_count: int | None = None
@@ -234,7 +236,7 @@ class RunningTurn:
     def _schedule_keep_alive(self) -> None:
         loop = self.outcome.get_loop()
         self._keep_alive_timer = loop.call_later(
-            extend_to_tick_s(KEEP_ALIVE_INTERVAL_S),
+            extend_to_tick_s(self._timeouts.keep_alive_interval_s),
             self._send_keep_alive,
             self._count_sent_tokens(),
         )

@@ -22,6 +22,7 @@ from stickymoe.errors import (
     UnavailableError,
 )
 from stickymoe.lru import LruCache
+from stickymoe.timeouts import DialogueTimeouts
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
@@ -30,10 +31,6 @@ VIEW_OVERHEAD_BYTES = 4096
 CACHED_TOKEN_BYTES = 2
 # At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
 RELAY_DELIVERY_TIME_S = 0.1
-# A move stalls its stream for a prefill, so a leaving node first lets most replies end.
-MOVE_DELAY_S = 10.0
-# Lets another node finish a takeover, and a retry return, before the log is read.
-RELEASE_DELAY_S = 2.0
 DELETED_DIALOGUE = "the dialogue was deleted"
 
 
@@ -50,9 +47,11 @@ class HomeState:
         hints: ConversationHints,
         checkpoints: CheckpointIndex,
         clock: ClusterClock,
+        timeouts: DialogueTimeouts,
     ) -> None:
         self.checkpoints = checkpoints
         self.hints = hints
+        self.timeouts = timeouts
         self._node_name = config.name
         self._engine = engine
         self._caches = caches
@@ -96,7 +95,7 @@ class HomeState:
         """Like `wait_for_turn`, but sends a long turn to another node. Returns whether it did."""
         turn = self._running.get(key)
         while turn is not None and not turn.outcome.done():
-            await asyncio.wait([turn.outcome], timeout=MOVE_DELAY_S)
+            await asyncio.wait([turn.outcome], timeout=self.timeouts.move_delay_s)
             if self._balancer.has_admitting_node({self._node_name}) and turn.redirect_clients():
                 return True
         return False
@@ -155,7 +154,9 @@ class HomeState:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 if any(await asyncio.gather(*map(self.finish_or_move_turn, self._running))):
-                    await asyncio.sleep(RELEASE_DELAY_S)  # The new homes may fetch their caches.
+                    await asyncio.sleep(
+                        self.timeouts.release_delay_s
+                    )  # The new homes may fetch their caches.
         for turn in self._running.values():
             if not turn.outcome.done():
                 turn.outcome.set_exception(UnavailableError("the home node is shutting down"))

@@ -24,8 +24,6 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog
 
 FIND_TIMEOUT_S = 3.0
-MOVE_TTL_S = 10.0
-"""How long a home that has failed or redirected a turn expects it to continue elsewhere."""
 
 
 class _TurnQuery(msgspec.Struct, frozen=True, array_like=True):
@@ -68,7 +66,9 @@ class RunningTurnFinder:
             raise
         finally:
             if may_move:
-                asyncio.get_running_loop().call_later(MOVE_TTL_S, self._forget_served_turn, key)
+                asyncio.get_running_loop().call_later(
+                    self._transport.timeouts.dialogues.move_ttl_s, self._forget_served_turn, key
+                )
             else:
                 self._forget_served_turn(key)
 

@@ -18,7 +18,6 @@ from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
-from stickymoe.dialogues.home.state import RELEASE_DELAY_S
 from stickymoe.dialogues.keys import (
     DialogueKey,
     parse_dialogue_keys,
@@ -36,17 +35,12 @@ from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
-RETRY_INTERVAL_S = 1.0
 MAX_CONCURRENT_MOVES = 8
 # A larger copy fills its link, and leases much memory. A smaller one mostly waits for round trips.
 MAX_CONCURRENT_COPY_BYTES = 2 << 20
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
 # this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
-# A target recomputes only while it has no other background prefill, which may be never. This long
-# after its first failed recomputation, a dialogue moves without its cache. A recomputation that
-# replaces failed copies also ends after this time, because its target is probably overloaded.
-RECOMPUTE_RETRY_TIMEOUT_S = 60.0
 # A dialogue whose next turn always starts before its move would never leave. After this many such
 # turns, it leaves without its cache.
 MAX_POSTPONED_MOVES = 5
@@ -84,6 +78,7 @@ class Drainer:
         self._engine = engine
         self._caches = caches
         self._transport = transport
+        self._timeouts = home.timeouts
         self._turn_log = turn_log
         self._copier = copier
         self._costs = costs
@@ -129,7 +124,7 @@ class Drainer:
                 if self._is_retired():
                     for name in self._caches.list_standby_keys():
                         self._engine.drop_cache(name)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(self._timeouts.drain_retry_interval_s)
 
     async def move_dialogues_while_saturated(self) -> None:
         """Small dialogues go first: half of them hold 15% of the bytes. Nothing is recomputed."""
@@ -176,7 +171,9 @@ class Drainer:
         async with contain_failure("move dialogue"):
             try:
                 if await self._home.finish_or_move_turn(key):
-                    await asyncio.sleep(RELEASE_DELAY_S)  # Its new home may fetch the cache.
+                    await asyncio.sleep(
+                        self._timeouts.release_delay_s
+                    )  # Its new home may fetch the cache.
                 await self._move_between_turns(key)
             except RetryableError as error:
                 logger.debug("dialogue move deferred", extra={"reason": error.message})
@@ -218,12 +215,15 @@ class Drainer:
                 async with self._copy_locks[target]:  # It would refuse a second recomputation.
                     return await request_adoption(recomputes_cache=True)
             except ServiceError:
-                deadline_s = time.monotonic() + RECOMPUTE_RETRY_TIMEOUT_S
+                deadline_s = time.monotonic() + self._timeouts.recompute_retry_s
                 self._recompute_deadlines_s.setdefault(key, deadline_s)
                 raise
         if has_cache and is_copy_faster and not await self._copy_cache(key, target):
             with contextlib.suppress(ServiceError, TimeoutError):
-                async with self._admit_another_move(), asyncio.timeout(RECOMPUTE_RETRY_TIMEOUT_S):
+                async with (
+                    self._admit_another_move(),
+                    asyncio.timeout(self._timeouts.recompute_retry_s),
+                ):
                     return await request_adoption(recomputes_cache=True)
         return await request_adoption(recomputes_cache=False)
 
@@ -251,7 +251,7 @@ class Drainer:
                 if await self._copier.send_cache(target, key):
                     return True
             async with self._admit_another_move():
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(self._timeouts.drain_retry_interval_s)
         return False
 
     async def _adopt_dialogue(self, peer: str, request: AdoptRequest, _send: ItemCallback) -> None:

@@ -28,8 +28,6 @@ from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog
 
-# A home that answers later is no better a place for a duplicate of its running turn.
-RELEASE_TIMEOUT_S = 0.15
 MAX_FETCH_S = 1.0
 """A fetch that fails delays the turn's refusal by this much at most."""
 
@@ -107,7 +105,9 @@ class MirrorSwitch:
 
     async def _request_release(self, former_home: str, key: DialogueKey) -> bool:
         try:
-            return await self._transport.call(former_home, RELEASE, key, RELEASE_TIMEOUT_S)
+            return await self._transport.call(
+                former_home, RELEASE, key, self._home.timeouts.mirror_release_s
+            )
         except RetryableError:
             return True
 

@@ -21,10 +21,8 @@ from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 
-BACKUP_INTERVAL_S = 1.0
 BACKUP_TTL_S = 40.0
 """Outlasts the 30 s for which `stickymoe.client` waits on a silent stream."""
-_EXPIRY_INTERVAL_S = 5.0
 _CALL_TIMEOUT_S = 1.0
 
 
@@ -79,6 +77,7 @@ def select_backup_nodes(config: NodeConfig, home: str) -> list[str]:
 class ReplyBackups:
     def __init__(self, transport: Transport, is_alive: Callable[[str], bool]) -> None:
         self._transport = transport
+        self._timeouts = transport.timeouts.dialogues
         self._is_alive = is_alive
         self._select_nodes = functools.cache(
             functools.partial(select_backup_nodes, transport.config)
@@ -143,7 +142,7 @@ class ReplyBackups:
 
     async def _send_periodically(self) -> None:
         while True:
-            await asyncio.sleep(get_aligned_delay_s(BACKUP_INTERVAL_S))
+            await asyncio.sleep(get_aligned_delay_s(self._timeouts.reply_backup_interval_s))
             replies = [
                 reply for reply in self._local_replies if len(reply.token_ids) > reply.copied_count
             ]
@@ -185,7 +184,9 @@ class ReplyBackups:
         self._backups = {key: item for key, item in self._backups.items() if item.expiry_s > now_s}
         self._expiry_timer = None
         if self._backups:
-            self._expiry_timer = loop.call_later(_EXPIRY_INTERVAL_S, self._remove_expired_backups)
+            self._expiry_timer = loop.call_later(
+                self._timeouts.reply_expiry_interval_s, self._remove_expired_backups
+            )
 
 
 def _create_update(reply: _LocalReply) -> BackupUpdate:

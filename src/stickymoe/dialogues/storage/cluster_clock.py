@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import statistics
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -40,7 +40,9 @@ class _Sample(NamedTuple):
 
 
 class ClusterClock:
-    def __init__(self, transport: Transport, membership: Membership) -> None:
+    def __init__(
+        self, transport: Transport, membership: Membership, read_local_clock: Callable[[], float]
+    ) -> None:
         config = transport.config
         neighbors = select_neighbors(config.address, config.nodes, config.topology)
         peers = (node for node in config.nodes if node.site != config.address.site)
@@ -51,11 +53,9 @@ class ClusterClock:
         )
         self._transport = transport
         self._membership = membership
+        self._read_local_clock = read_local_clock
         self._samples_by_site: dict[str, _Sample] = {}
         transport.register(GET_TIME, self._serve_time)
-
-    def read_local_clock(self) -> float:
-        return time.time()
 
     def get_time(self) -> float:
         """Return the median clock without any I/O. Of only two clocks, it is the later one."""
@@ -85,7 +85,7 @@ class ClusterClock:
 
     def _estimate_times(self, samples: Iterable[_Sample]) -> list[float]:
         """Return the local time, and each peer's possible time that is nearest to it."""
-        local_s, monotonic_s = self.read_local_clock(), time.monotonic()
+        local_s, monotonic_s = self._read_local_clock(), time.monotonic()
         return [local_s] + [
             min(max(local_s, monotonic_s + sample.min_offset_s), monotonic_s + sample.max_offset_s)
             for sample in samples
@@ -149,4 +149,4 @@ class ClusterClock:
         return sample
 
     async def _serve_time(self, _peer: str, _request: None) -> float:
-        return self.read_local_clock()
+        return self._read_local_clock()

@@ -8,7 +8,7 @@ import time
 import msgspec
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.service import OPERATION_TIMEOUT_S, DialogueLog
+from stickymoe.turn_log.service import DialogueLog
 
 MAX_BACKOFF_S = 0.2
 
@@ -18,7 +18,7 @@ async def propose_entry(view: DialogueLog, index: int, entry: object) -> None:
 
     The log's own attempts suffice for two competing homes, but more writers can preempt them all.
     """
-    deadline_s = time.monotonic() + OPERATION_TIMEOUT_S
+    deadline_s = time.monotonic() + view.timeout_s
     while True:
         try:
             await view.append(index, msgspec.msgpack.encode(entry))

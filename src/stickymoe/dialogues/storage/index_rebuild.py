@@ -22,7 +22,7 @@ from stickymoe.dialogues.storage.record_keys import build_record_key
 from stickymoe.dialogues.storage.released_branches import list_index_keys
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure, run_pipelined
-from stickymoe.turn_log.service import OPERATION_TIMEOUT_S, TurnLog
+from stickymoe.turn_log.service import TurnLog
 
 POLL_INTERVAL_S = 0.5
 PROGRESS_INTERVAL_S = 2.0
@@ -51,8 +51,8 @@ class RebuildProgress:
             await propose_entry(self._view, len(self._view.payloads), shards)
 
     async def wait_until_complete(self) -> None:
-        """Raises UnavailableError unless the rebuild ends within OPERATION_TIMEOUT_S."""
-        deadline_s = time.monotonic() + OPERATION_TIMEOUT_S
+        """Raises UnavailableError unless the rebuild ends within the timeout of a log operation."""
+        deadline_s = time.monotonic() + self._view.timeout_s
         while pending_shards := await self.read_pending_shards():
             if time.monotonic() >= deadline_s:
                 raise UnavailableError(
