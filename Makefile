@@ -7,7 +7,9 @@ BIN := $(VENV)/bin
 demo: $(VENV)/.installed
 	$(BIN)/stickymoe demo
 
-# tests/support/file_order.py orders the files, which xdist would otherwise sort by test count.
+# The tests start about a thousand interpreters, each of which would compile the package again.
+test: export PYTHONDONTWRITEBYTECODE =
+# tests/support/scheduling.py orders the tests, which xdist would otherwise sort by their count.
 test: install
 	$(BIN)/stickymoe prepare
 	$(BIN)/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)

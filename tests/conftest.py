@@ -8,10 +8,10 @@ import pytest
 from stickymoe.cluster.process import limit_blas_threads
 from stickymoe.timeouts import Timeouts
 from tests.support.cpus import lease_cpus
-from tests.support.file_order import compute_sort_key
 from tests.support.ports import open_port_scope
+from tests.support.scheduling import WorkUnitScheduling, compute_sort_key
 
-MAX_WORKER_COUNT = 16
+MAX_WORKER_COUNT = 24
 
 limit_blas_threads()
 
@@ -46,8 +46,12 @@ def frozen_heap():
 
 
 def pytest_xdist_auto_num_workers():
-    """Use one worker per two allowed cores: many tests start node processes of their own."""
-    return max(1, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // 2))
+    """Use three workers per four allowed cores: many tests start node processes of their own."""
+    return max(1, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) * 3 // 4))
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return WorkUnitScheduling(config, log) if config.getvalue("dist") == "loadfile" else None
 
 
 @pytest.hookimpl(trylast=True)

@@ -73,7 +73,7 @@ async def test_tombstone_lasts_its_lifetime_and_then_leaves_every_disk(tmp_path,
 async def test_status_shows_that_tombstones_wait_for_a_replica(tmp_path, timeouts):
     timeouts.log.min_expiry_interval_s = 0.1
     topology = create_nearest_home_topology(3, tombstone_days=3 / SECONDS_PER_DAY)
-    async with run_dialogue_cluster(tmp_path, topology) as cluster:
+    async with run_dialogue_cluster(tmp_path, topology, timeouts) as cluster:
         absent, *others = cluster.nodes
 
         def is_blocked():
