@@ -26,6 +26,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.event_loop import nodes
+from benchmarks.event_loop.frame_counter import print_frame_counts
 from benchmarks.event_loop.load import Population
 from benchmarks.event_loop.profiler import print_report
 from stickymoe.bench.load.server_usage import SAMPLE_INTERVAL_S
@@ -237,7 +238,9 @@ def main():
             configs[0] = replace(configs[0], https=HttpsConfig(**files))
         run_benchmark(configs, options.profile, options)
     if options.profile:
-        print_report([options.profile], options.windows * SAMPLE_INTERVAL_S, row_count=40)
+        last_s = options.windows * SAMPLE_INTERVAL_S
+        print_report([options.profile], last_s, row_count=40)
+        print_frame_counts(options.profile.with_suffix(".frames"), last_s)
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import uvloop
 from msgspec.structs import replace
 
+from benchmarks.event_loop.frame_counter import start_counting
 from benchmarks.event_loop.profiler import start_sampling
 from stickymoe import node, node_core, ticks
 from stickymoe.api.entry_process import GC_ALLOCATION_THRESHOLD
@@ -140,6 +141,8 @@ def run_real_node(config, cpu_ids, entry_process_count, profile_path=None):
     Neighborhood.find_backup_sites = lambda _: ()  # The timed nodes have no experts.
     siblings = {"homes-0": "homes-1", "homes-1": "homes-0"}
     HomeBalancer.get_mirror = lambda _balancer, _key, home: siblings.get(home)  # Nor any caches.
+    if profile_path is not None:
+        start_counting(profile_path.with_suffix(".frames"))
     processes = fork_entry_processes(config, entry_process_count) if entry_process_count else None
     if profile_path is not None:
         start_sampling(profile_path)

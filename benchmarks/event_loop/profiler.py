@@ -52,11 +52,12 @@ def start_sampling(path):
             sampled_ns - previous_ns
         )
         if (elapsed_s := time.monotonic() - written_s) > WRITE_INTERVAL_S:
-            with path.open("a") as file:
-                print(json.dumps([time.time(), elapsed_s, stacks, collections]), file=file)
+            written_s += elapsed_s  # First, because the next signal may interrupt this handler.
+            row = [time.time(), elapsed_s, dict(stacks), collections.copy()]
             collections.clear()
             stacks.clear()
-            written_s += elapsed_s
+            with path.open("a") as file:
+                print(json.dumps(row), file=file)
 
     gc.callbacks.append(record_collection)
     signal.signal(signal.SIGPROF, record_stack)
