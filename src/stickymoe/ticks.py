@@ -10,9 +10,9 @@ import random
 import time
 
 TICK_NS = 62_500_000
-MAX_BUFFERED_TOKENS = 12
+MAX_BUFFERED_TOKENS = 24
 """An entry node releases several tokens at once while a reply's jitter buffer holds more."""
-MEAN_RELEASE_GAP_NS = 105_000_000
+MEAN_RELEASE_GAP_NS = 102_000_000
 """The time per token while it holds fewer, from which a home estimates the buffer's level."""
 
 _PHASE_NS = random.randrange(TICK_NS)

@@ -29,11 +29,12 @@ async def echo_request(_peer, request):
 class EndlessStream:
     """A stream handler that sends consecutive integers until it is cancelled."""
 
-    def __init__(self, client, server):
+    def __init__(self, client, server, has_backlog=None):
         self.items = []
         self.is_cancelled = False
         server.register_stream(COUNT, self.send_items)
-        self.call = asyncio.create_task(client.call_stream(SERVER, COUNT, 0, self.items.append))
+        call = client.call_stream(SERVER, COUNT, 0, self.items.append, has_backlog)
+        self.call = asyncio.create_task(call)
 
     async def send_items(self, _peer, index, send_item):
         try:
@@ -156,6 +157,26 @@ async def test_caller_pings_only_a_peer_that_was_silent_for_a_tick(transports, m
     connection.check_timeouts()
     connection.send_ping.assert_called_once()
     assert stream.call.cancel()
+
+
+async def test_a_silent_peer_is_probed_only_once_the_backlog_has_ended(transports, monkeypatch):
+    monkeypatch.setattr(outgoing, "KEEP_ALIVE_INTERVAL_S", TIMEOUT_S)
+    has_backlog = Mock(return_value=True)
+    stream = EndlessStream(*transports, has_backlog)
+    await wait_until(lambda: len(stream.items) > 1)
+    (connection,) = transports[0]._context.connections
+    await wait_until(lambda: not connection._is_ping_pending)
+    connection.send_ping = Mock()
+    for _ in range(100):
+        connection.check_timeouts()
+    connection.send_ping.assert_not_called()
+    has_backlog.return_value = False
+    connection.check_timeouts()
+    connection.send_ping.assert_called_once()
+    for _ in range(100):
+        connection.check_timeouts()
+    with pytest.raises(PeerUnavailableError, match="no frame received"):
+        await stream.call
 
 
 async def test_active_stream_outlives_the_silence_timeout(transports, monkeypatch):

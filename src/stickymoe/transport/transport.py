@@ -187,9 +187,14 @@ class Transport:
         method: Method[RequestT, ResponseT],
         request: RequestT,
         on_item: ItemCallback,
+        has_backlog: Callable[[], bool] | None = None,
     ) -> ResponseT:
-        """Like `call`, with no timeout while the peer is reachable. Items arrive without gaps."""
-        return await self._get_connection(node, method.is_bulk).call(method, request, on_item)
+        """Like `call`, with no timeout while the peer is reachable. Items arrive without gaps.
+
+        While `has_backlog` reports that the caller needs no item, the peer's silence is not probed.
+        """
+        connection = self._get_connection(node, method.is_bulk)
+        return await connection.call(method, request, on_item, has_backlog)
 
     def send_notification(self, node: str, method: Method[RequestT, None], value: RequestT) -> None:
         """Send `value` at most once, without a response or an error. Its handshake goes first."""

@@ -18,7 +18,7 @@ def drain_buffer(first_token_s, token_count):
 
 def test_a_late_reply_slows_down_as_its_buffer_drains_and_keeps_a_margin():
     gaps_s = np.diff(drain_buffer(0.5, MAX_BUFFERED_TOKENS)).round(4).tolist()
-    assert gaps_s == [0.1] * 4 + [0.1125] * 3 + [0.125] * 4
+    assert gaps_s == [0.1] * (MAX_BUFFERED_TOKENS - 8) + [0.1125] * 3 + [0.125] * 4
     assert max(gaps_s) <= MAX_SLOWEST_TENTH_GAP_S - 0.025
 
 

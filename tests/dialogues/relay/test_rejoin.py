@@ -4,6 +4,8 @@ import math
 
 import pytest
 
+from stickymoe.dialogues.events import Tokens
+from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from tests.support.dialogue_cluster import verify_history
 from tests.support.waiting import wait_until
 
@@ -49,3 +51,19 @@ async def test_a_new_home_gets_the_tokens_that_the_lost_one_has_sent(cluster):
     (request,) = cluster.get_node(complete.home).engine.requests
     assert bytes(request.forced_token_ids).decode() == complete.reply[:5]
     await verify_history(entry, "d", 2)
+
+
+async def test_a_second_client_gets_all_but_the_last_batch_at_once(cluster, monkeypatch):
+    cluster.configure_engines(is_paced=True)
+    _, entry, turn = await start_relayed_turn(cluster)
+    await turn.wait_for_tokens(5)
+    events, handle_event = [], ReplyStream.handle_event
+    monkeypatch.setattr(
+        ReplyStream, "handle_event", lambda *call: (events.append(call[1]), handle_event(*call))
+    )
+    duplicate = entry.put_turn("d", 1)
+    await duplicate.wait_for_tokens(5)
+    batches = [(len(item.token_ids), item.is_paced) for item in events if isinstance(item, Tokens)]
+    assert batches == [(4, False), (5, True)]
+    cluster.configure_engines(token_limit=math.inf)
+    assert (await duplicate).reply == (await turn).reply

@@ -6,7 +6,7 @@ import pytest
 
 from stickymoe.dialogues.events import KeepAlive, Saved, Tokens
 from stickymoe.dialogues.messages import TurnCall
-from stickymoe.dialogues.relay.reply_stream import ReplyStream
+from stickymoe.dialogues.relay.reply_stream import MIN_BACKLOG_TOKENS, ReplyStream
 from stickymoe.errors import InvalidRequestError, UnavailableError
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.registry import load_model
@@ -59,6 +59,14 @@ def test_the_tokens_of_a_paused_reply_are_not_paced_again():
     stream, writes, _ = create_stream()
     stream.handle_event(Tokens(0, list(b"a" * 100), is_paced=True))
     assert writes == [("a" * 100, 100)]
+
+
+def test_a_backlog_ends_while_tokens_remain_to_cover_a_failover():
+    stream, _, timer = create_stream()
+    stream.handle_event(Tokens(0, list(b"a" * (MIN_BACKLOG_TOKENS + 1)), is_paced=True))
+    assert stream.has_backlog()
+    timer.run_callbacks()
+    assert not stream.has_backlog()
 
 
 def test_a_saved_reply_replaces_the_buffer():

@@ -74,7 +74,9 @@ def test_tokens_do_not_wait_for_a_batch_if_their_buffer_is_empty_or_absent(buffe
     assert collect_after_update(scheduler, **fields) == (7, RUNNING)
 
 
-@pytest.mark.parametrize(("held_count", "tick_count"), [(2, 1), (5, 4), (MAX_BUFFERED_TOKENS, 8)])
+@pytest.mark.parametrize(
+    ("held_count", "tick_count"), [(2, 1), (5, 4), (9, 8), (MAX_BUFFERED_TOKENS, 16)]
+)
 def test_tokens_wait_for_a_longer_interval_if_their_buffer_is_fuller(held_count, tick_count):
     scheduler, interval_ns = create_scheduler(), tick_count * TICK_NS
     delay_clock(scheduler)
@@ -85,7 +87,7 @@ def test_tokens_wait_for_a_longer_interval_if_their_buffer_is_fuller(held_count,
     assert scheduler.notification_ns == (start_ns // interval_ns + 1) * interval_ns
 
 
-@pytest.mark.parametrize(("token_count", "expected_count"), [(1, 0.5), (5, 4.5), (50, 12)])
+@pytest.mark.parametrize(("token_count", "expected_count"), [(1, 0.5), (5, 4.5), (50, 24)])
 def test_the_estimate_of_the_entry_nodes_buffer_is_bounded(token_count, expected_count):
     scheduler = create_scheduler()
     collect_after_update(scheduler, length=token_count)

@@ -70,6 +70,7 @@ class RunningTurn:
         self._kept_token_count: int | None = None
         self._text_parts: list[str] = []
         self._token_ids: list[int] = []
+        self._last_batch_offset = 0
         self._sent_token_ids: Sequence[int] = ()
         self._client_count = 0
         self._waiter_count = 0
@@ -192,8 +193,7 @@ class RunningTurn:
             self._keep_tokens(call.kept_token_count or max(1, len(self.get_known_token_ids())))
         if sink is not None and call.is_streamed:
             self._streaming_sinks.append(sink)
-            # An entry node that rejoins still has tokens in its jitter buffer.
-            self._send_backlog([sink], self._check_pacing() and bool(call.sent_token_ids))
+            self._send_backlog_to_joiner(sink, is_rejoining=bool(call.sent_token_ids))
         elif sink is not None:
             self._silent_sinks.append(sink)
         try:
@@ -254,6 +254,16 @@ class RunningTurn:
         if self.is_streaming and self._token_ids:
             _send_event(sinks, Tokens(0, self._token_ids.copy(), is_paced))
 
+    def _send_backlog_to_joiner(self, sink: EventSink, is_rejoining: bool) -> None:
+        """The last batch is paced, so that it lasts until the next one.
+
+        An entry node that rejoins still has earlier tokens in its jitter buffer.
+        """
+        is_paced = self._check_pacing()
+        if is_paced and self.is_streaming and self._last_batch_offset and not is_rejoining:
+            sink(Tokens(0, self._token_ids[: self._last_batch_offset]))
+        self._send_backlog([sink], is_paced)
+
     def _check_pacing(self) -> bool:
         is_paced = self._engine.is_paced
         self._was_paced |= is_paced
@@ -280,7 +290,7 @@ class RunningTurn:
         if not self._first_token_ns:
             self._first_token_ns = time.monotonic_ns()
             self._record_first_text()
-        offset = len(self._token_ids)
+        offset = self._last_batch_offset = len(self._token_ids)
         if self._kept_token_count is not None:
             token_ids = token_ids[: max(0, self._kept_token_count - offset)]
         if self.resolved_input.stop:  # Otherwise, the text is needed only at the end.

@@ -10,7 +10,10 @@ from stickymoe.dialogues.relay.pacer import ReleaseSchedule, SlotTimer, get_near
 from stickymoe.errors import InvalidRequestError, ServiceError, TurnConflictError, UnavailableError
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
-from stickymoe.ticks import MAX_BUFFERED_TOKENS
+
+MIN_BACKLOG_TOKENS = 9
+"""They last about as long as the detection of a silent home takes."""
+_MAX_FIRST_PASS_TOKENS = 12
 
 
 class ReplyStream:
@@ -64,6 +67,9 @@ class ReplyStream:
         else:
             self._sink("", 0)
 
+    def has_backlog(self) -> bool:
+        return len(self.token_ids) - self._decoded_count >= MIN_BACKLOG_TOKENS
+
     def finish(self, saved: Saved) -> None:
         """Send the rest of the saved reply."""
         reply, token_count = saved.complete.reply, saved.complete.usage.completion_tokens
@@ -103,7 +109,7 @@ class ReplyStream:
 
     def _release_or_buffer(self, is_paced: bool) -> None:
         # A client that retries from the start has read most of a long first batch already.
-        is_repeated = not self._decoded_count and len(self.token_ids) > MAX_BUFFERED_TOKENS
+        is_repeated = not self._decoded_count and len(self.token_ids) > _MAX_FIRST_PASS_TOKENS
         if not is_paced or is_repeated or self._timer is None:
             self._flush_tokens()
         elif not self._is_scheduled:

@@ -62,4 +62,6 @@ class TurnRelay:
             call = replace(call, sent_token_ids=tuple(stream.token_ids))
         if node == self._transport.config.name:
             return await self._node_channel.call(RUN_TURN, call, stream.handle_event)
-        return await self._transport.call_stream(node, RUN_TURN, call, stream.handle_event)
+        return await self._transport.call_stream(
+            node, RUN_TURN, call, stream.handle_event, stream.has_backlog
+        )

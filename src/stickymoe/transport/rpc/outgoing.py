@@ -5,6 +5,7 @@ import itertools
 import math
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
@@ -43,6 +44,7 @@ class _PendingCall:
     method: Method[Any, Any]
     on_item: ItemCallback | None
     outcome: asyncio.Future[bytes | Exception]
+    has_backlog: Callable[[], bool] | None
 
 
 @dataclass(slots=True)
@@ -51,6 +53,7 @@ class _CallbackCall:
     deadline_s: float
     on_outcome: OutcomeCallback[Any]
     on_item: None = None
+    has_backlog: None = None
 
 
 class OutgoingConnection(Connection):
@@ -78,11 +81,16 @@ class OutgoingConnection(Connection):
         context.connections.add(self)
 
     async def call(
-        self, method: Method[RequestT, ResponseT], request: RequestT, on_item: ItemCallback | None
+        self,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        on_item: ItemCallback | None,
+        has_backlog: Callable[[], bool] | None = None,
     ) -> ResponseT:
         payload = frames.encode_payload(request)
         call_id = next(self._call_ids)
-        self._calls[call_id] = call = _PendingCall(method, on_item, self._loop.create_future())
+        call = _PendingCall(method, on_item, self._loop.create_future(), has_backlog)
+        self._calls[call_id] = call
         self._record_use()
         try:
             if len(payload) > frames.MAX_UNFRAGMENTED_BYTES:
@@ -144,6 +152,8 @@ class OutgoingConnection(Connection):
             if self._idle_s > IDLE_TIMEOUT_S:
                 self.close("idle")
             return
+        if self._silence_s > 0 and not self._is_frame_needed():
+            self._silence_s = 0.0
         was_silent = self._silence_s > 0
         self._silence_s += TICK_INTERVAL_S
         overdue_s = self._get_overdue_s()
@@ -184,6 +194,11 @@ class OutgoingConnection(Connection):
         except OSError as error:
             self.peer.set_reachable(False)
             self.close(f"cannot connect to {host}:{port}: {error!r}")
+
+    def _is_frame_needed(self) -> bool:
+        return self._is_ping_pending or not all(
+            call.has_backlog and call.has_backlog() for call in self._calls.values()
+        )
 
     def _fail_streams(self) -> None:
         """A client is waiting for each, so they end sooner than the connection and other calls."""
