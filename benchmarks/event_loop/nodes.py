@@ -36,6 +36,8 @@ URGENT_FRACTION = 0.14
 
 
 class TimedGeneration:
+    repeated_token_count = 0
+
     def __init__(self, request, on_tokens, generations):
         self._on_tokens = on_tokens
         self._token_ids = random.choices(range(97, 123), k=request.sampling.max_tokens)

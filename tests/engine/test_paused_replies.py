@@ -30,9 +30,11 @@ async def test_an_equal_request_continues_an_aborted_reply_without_recomputing(t
         await abort_reply(node, request)
         sent_ids = await abort_reply(node, request, 25)
         retry = dataclasses.replace(request, forced_token_ids=sent_ids * is_forced)
-        result = await node.engine.submit(retry, batches.append).wait()
+        generation = node.engine.submit(retry, batches.append)
+        result = await generation.wait()
         statistics = node.engine.get_statistics()
     assert batches[0][: len(sent_ids)] == sent_ids
+    assert generation.repeated_token_count == len(batches[0])
     assert [token_id for batch in batches for token_id in batch] == result.output_token_ids
     assert statistics["decode_tokens"] == 80
     assert statistics["prefill_tokens"] <= 300 + 2

@@ -22,6 +22,8 @@ class Tokens(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=2):
     token_ids: list[int]
     is_paced: bool = False
     """If False, the client gets these and all earlier tokens at once."""
+    repeated_count: int = 0
+    """A client that retries from the start may have read this many, and gets them at once."""
 
 
 class Saved(msgspec.Struct, frozen=True, array_like=True, tag=3):

@@ -136,6 +136,9 @@ class EngineLoad:
 
 
 class Generation(Protocol):
+    repeated_token_count: int
+    """The leading tokens that an earlier attempt has sampled, once `on_tokens` gets them."""
+
     async def wait(self) -> GenerationResult:
         """Return the result. Raises `UnavailableError` if an expert has no reachable replica."""
 

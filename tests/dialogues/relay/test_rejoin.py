@@ -63,7 +63,7 @@ async def test_a_second_client_gets_all_but_the_last_batch_at_once(cluster, monk
     )
     duplicate = entry.put_turn("d", 1)
     await duplicate.wait_for_tokens(5)
-    batches = [(len(item.token_ids), item.is_paced) for item in events if isinstance(item, Tokens)]
-    assert batches == [(4, False), (5, True)]
+    (batch,) = (event for event in events if isinstance(event, Tokens))
+    assert (len(batch.token_ids), batch.is_paced, batch.repeated_count) == (5, True, 4)
     cluster.configure_engines(token_limit=math.inf)
     assert (await duplicate).reply == (await turn).reply

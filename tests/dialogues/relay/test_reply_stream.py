@@ -55,10 +55,17 @@ def test_the_first_token_and_the_end_are_not_paced():
     assert writes == [("a", 1), ("b", 1), ("cd", 2)]
 
 
-def test_the_tokens_of_a_paused_reply_are_not_paced_again():
+@pytest.mark.parametrize("count", [3, 100])
+def test_the_tokens_of_a_paused_reply_are_not_paced_again(count):
     stream, writes, _ = create_stream()
-    stream.handle_event(Tokens(0, list(b"a" * 100), is_paced=True))
-    assert writes == [("a" * 100, 100)]
+    stream.handle_event(Tokens(0, list(b"a" * count), is_paced=True, repeated_count=count))
+    assert writes == [("a" * count, count)]
+
+
+def test_a_resumed_stream_paces_the_repeated_tokens_that_its_client_lacks():
+    stream, writes, _ = create_stream(starting_after=2)
+    stream.handle_event(Tokens(0, list(b"abcde"), is_paced=True, repeated_count=5))
+    assert writes == [("c", 1)]
 
 
 def test_a_backlog_ends_while_tokens_remain_to_cover_a_failover():

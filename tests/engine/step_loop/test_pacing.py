@@ -87,6 +87,14 @@ def test_tokens_wait_for_a_longer_interval_if_their_buffer_is_fuller(held_count,
     assert scheduler.notification_ns == (start_ns // interval_ns + 1) * interval_ns
 
 
+def test_a_whole_buffer_of_tokens_does_not_wait_for_a_batch():
+    scheduler, length = create_scheduler(), 5 + MAX_BUFFERED_TOKENS
+    delay_clock(scheduler)
+    fields = {"released_length": 5, "underflow_ns": scheduler.exchange.now_ns + BUFFER_NS}
+    assert collect_after_update(scheduler, length=length - 1, **fields) is None
+    assert collect_after_update(scheduler, length=length) == (length, RUNNING)
+
+
 @pytest.mark.parametrize(("token_count", "expected_count"), [(1, 0.5), (5, 4.5), (50, 24)])
 def test_the_estimate_of_the_entry_nodes_buffer_is_bounded(token_count, expected_count):
     scheduler = create_scheduler()

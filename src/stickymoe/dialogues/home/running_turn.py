@@ -193,7 +193,8 @@ class RunningTurn:
             self._keep_tokens(call.kept_token_count or max(1, len(self.get_known_token_ids())))
         if sink is not None and call.is_streamed:
             self._streaming_sinks.append(sink)
-            self._send_backlog_to_joiner(sink, is_rejoining=bool(call.sent_token_ids))
+            # The last batch is paced, so that it lasts until the next one.
+            self._send_backlog([sink], self._check_pacing(), self._last_batch_offset)
         elif sink is not None:
             self._silent_sinks.append(sink)
         try:
@@ -250,19 +251,14 @@ class RunningTurn:
     def _count_sent_tokens(self) -> int:
         return len(self._token_ids) if self.is_streaming else 0
 
-    def _send_backlog(self, sinks: list[EventSink], is_paced: bool) -> None:
+    def _send_backlog(self, sinks: list[EventSink], is_paced: bool, sent_count: int = 0) -> None:
         if self.is_streaming and self._token_ids:
-            _send_event(sinks, Tokens(0, self._token_ids.copy(), is_paced))
+            repeated_count = max(sent_count, self._count_repeated_tokens())
+            _send_event(sinks, Tokens(0, self._token_ids.copy(), is_paced, repeated_count))
 
-    def _send_backlog_to_joiner(self, sink: EventSink, is_rejoining: bool) -> None:
-        """The last batch is paced, so that it lasts until the next one.
-
-        An entry node that rejoins still has earlier tokens in its jitter buffer.
-        """
-        is_paced = self._check_pacing()
-        if is_paced and self.is_streaming and self._last_batch_offset and not is_rejoining:
-            sink(Tokens(0, self._token_ids[: self._last_batch_offset]))
-        self._send_backlog([sink], is_paced)
+    def _count_repeated_tokens(self) -> int:
+        generation = self._admission
+        return 0 if isinstance(generation, RetryableError) else generation.repeated_token_count
 
     def _check_pacing(self) -> bool:
         is_paced = self._engine.is_paced
@@ -301,7 +297,9 @@ class RunningTurn:
         self._token_ids += token_ids
         self._cancel_if_due()
         if self.is_streaming:
-            _send_event(self._streaming_sinks, Tokens(offset, token_ids, self._check_pacing()))
+            repeated_count = 0 if offset else self._count_repeated_tokens()
+            event = Tokens(offset, token_ids, self._check_pacing(), repeated_count)
+            _send_event(self._streaming_sinks, event)
 
 
 def _retrieve_exception(outcome: asyncio.Future[TurnOutcome]) -> None:

@@ -13,7 +13,6 @@ from stickymoe.model.tokenizer import ChatTokenizer
 
 MIN_BACKLOG_TOKENS = 9
 """They last about as long as the detection of a silent home takes."""
-_MAX_FIRST_PASS_TOKENS = 12
 
 
 class ReplyStream:
@@ -61,7 +60,7 @@ class ReplyStream:
         if isinstance(event, Tokens):
             self._append_tokens(event)
             if self._decoded_count < len(self.token_ids):
-                self._release_or_buffer(event.is_paced)
+                self._release_or_buffer(event)
             elif event.token_ids:
                 self._sink("", 0)
         else:
@@ -107,12 +106,13 @@ class ReplyStream:
         if self._decoded_count < self._skipped_count:
             self._decode_tokens(self.token_ids[self._decoded_count : self._skipped_count])
 
-    def _release_or_buffer(self, is_paced: bool) -> None:
-        # A client that retries from the start has read most of a long first batch already.
-        is_repeated = not self._decoded_count and len(self.token_ids) > _MAX_FIRST_PASS_TOKENS
-        if not is_paced or is_repeated or self._timer is None:
+    def _release_or_buffer(self, event: Tokens) -> None:
+        if not event.is_paced or self._timer is None:
             self._flush_tokens()
-        elif not self._is_scheduled:
+            return
+        if event.repeated_count and not self._decoded_count:
+            self._send_tokens(self.token_ids[: event.repeated_count])
+        if not self._is_scheduled:
             slot = get_nearest_slot(time.monotonic_ns())
             if slot >= self._schedule.next_slot:
                 self._release_due_tokens(slot)

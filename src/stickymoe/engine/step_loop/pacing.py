@@ -80,6 +80,9 @@ def _choose_release_ns(scheduler: Scheduler, sequence: Sequence) -> int:
     is_first = sequence.released_length == sequence.prompt_length
     if sequence.status != RUNNING or scheduler.buffer_ns == 0 or is_first:
         return 0
+    # A fast reply must not outrun its KV lease or its stop strings, which the event loop handles.
+    if sequence.length - sequence.released_length >= MAX_BUFFERED_TOKENS:
+        return 0
     for interval_ns, reserve_ns in RELEASE_GRIDS_NS:
         now_ns = scheduler.exchange.now_ns
         due_ns = now_ns - (now_ns - scheduler.tick_phase_ns) % interval_ns + interval_ns
