@@ -219,7 +219,9 @@ async def test_the_retry_timeout_restarts_when_a_padded_attempt_lasts_longer(
         raise SilenceTimeoutError if clock.time_s == 30 else ConnectionFailedError
 
     monkeypatch.setattr(NodeClient, "put_turn", put_turn)
-    monkeypatch.setattr("stickymoe.client.time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(
+        "stickymoe.client.cluster_client.time", SimpleNamespace(monotonic=lambda: clock.time_s)
+    )
     request = TurnRequest(message="hello", stream=is_streamed)
     with pytest.raises(ConnectionFailedError):
         await ClusterClient(session, ["a", "b"], "k").put_turn("d", 0, request)
@@ -236,7 +238,9 @@ async def test_the_retry_timeout_restarts_after_a_padded_attempt_that_ends_in_si
         raise SilenceTimeoutError
 
     monkeypatch.setattr(NodeClient, "put_turn", put_turn)
-    monkeypatch.setattr("stickymoe.client.time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(
+        "stickymoe.client.cluster_client.time", SimpleNamespace(monotonic=lambda: clock.time_s)
+    )
     request = TurnRequest(message="hello", stream=False)
     with pytest.raises(SilenceTimeoutError):
         await ClusterClient(session, ["a", "b"], "k").put_turn("d", 0, request)
