@@ -141,6 +141,7 @@ def test_demo_verifies_its_replies_and_removes_its_files(tmp_path):
     environment = os.environ | {"TMPDIR": str(tmp_path)}
     result = run_command("demo", "--base-port", reserve_ports(21), cwd=tmp_path, env=environment)
     assert result.returncode == 0, result.stdout + result.stderr
+    assert "synthetic-small has random weights, so its replies are not language" in result.stdout
     assert "Killed " in result.stdout
     assert "All 16 replies are saved and equal the reference" in result.stdout
     assert not list(tmp_path.iterdir())

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from stickymoe.cli import options
+from stickymoe.cli.notices import list_model_notices
 from stickymoe.cluster.process import interrupt_on_stop_signals
 from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH, load_topology
 
@@ -29,6 +30,8 @@ def run_demo(
         start_time = time.monotonic()
         cluster.start_cluster()
         typer.echo(f"Ready in {time.monotonic() - start_time:.1f} s")
+        for notice in list_model_notices(topology.model):
+            typer.echo(notice)
         is_verified = asyncio.run(DemoScenario(cluster).run_scenario())
     if not is_verified:
         raise typer.Exit(1)

@@ -9,6 +9,7 @@ from pathlib import Path
 import typer
 
 from stickymoe.cli import options
+from stickymoe.cli.notices import list_model_notices
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
 from stickymoe.cluster.process import interrupt_on_stop_signals
 from stickymoe.config.cluster_file import ClusterFile
@@ -58,5 +59,7 @@ def _print_summary(cluster: ClusterFile, cluster_file: Path) -> None:
     for node in cluster.nodes:
         affinity = f"CPU {','.join(map(str, node.cpu_ids))}" if node.cpu_ids else "not pinned"
         _print_line(f"  {node.name:{name_width}}  {node.url}  pid {node.pid}  {affinity}")
+    for notice in list_model_notices(cluster.model):
+        _print_line(notice)
     _print_line(f"Ready. Keys are in {cluster_file}. Press Ctrl-C to stop.")
     _print_line(f"In another terminal: stickymoe chat --cluster {shlex.quote(str(cluster_file))}")
