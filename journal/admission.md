@@ -8,7 +8,7 @@ with about 47 constants decided that. They read paced token gaps as load, and ke
 
 ## Design
 
-`capacity/admission.py` has no I/O and no clock, and the whole has 19 constants. [The manual](../docs/operations.md#overload) has its rules.
+`capacity/admission.py` has no I/O and no clock, and the whole has 19 constants. [The manual](../docs/limits.md#overload) has its rules.
 
 **A pause needed no change to the step loop.** A sequence ends where its blocks end, and Python raises that length while it runs.
 If it cannot, the turn releases its lease and later starts another sequence from the tokens so far. A failed load, a failed prefill peer and

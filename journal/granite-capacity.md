@@ -46,7 +46,7 @@ Messages of over 128 tokens are 59% good, and the others 96%. The mean stream is
 a reply's first passes, before it has a lead: on the cloud node, prefills take about a quarter of the time, each in its own pass, which reads the weights again.
 
 Not tried: prefill rows in the decode pass; a second cohort on the edges, to fill their waits; more dialogues on the edges; and
-[a stricter pacer](token-pacing.md#an-empty-buffer-and-the-on-time-deadline), which gained 1-4 points of on-time turns in a model of these passes.
+[a stricter pacer](token-pacing.md#the-on-time-deadline-and-stalled-entry-nodes), which gained 1-4 points of on-time turns in a model of these passes.
 
 ## New conversations
 
