@@ -1,6 +1,8 @@
 import asyncio
 import contextlib
+import dataclasses
 import itertools
+import math
 import random
 import time
 
@@ -160,6 +162,7 @@ async def start_splitting_engines(root, monkeypatch, timeout_s=60.0, topology=No
     monkeypatch.setattr(prefill_planning, "split_prefill", split_randomly)
     monkeypatch.setattr(prefill_planning, "_MAX_INTERACTIVE_PREFILL_S", 60.0)
     monkeypatch.setattr(prefill_planning, "_MAX_INTERACTIVE_BACKLOG_S", 60.0)
+    monkeypatch.setattr(segment_client, "_MAX_BACKLOG_S", 60.0)
     monkeypatch.setattr(segment_client, "SEGMENT_TIMEOUT_S", timeout_s)
     monkeypatch.setattr(segment_server, "SEGMENT_TIMEOUT_S", timeout_s)
     async with start_engines(root, topology, replica_count=2) as nodes:
@@ -174,13 +177,37 @@ def count_prefills(node):
     return statistics["parallel_prefills"], statistics["failed_parallel_prefills"]
 
 
-async def test_peer_that_starts_a_prefill_is_offered_at_a_lower_speed(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_announced", [False, True])
+async def test_a_peer_with_a_backlog_gets_no_segment(tmp_path, monkeypatch, is_announced):
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, other):
+        client, planner = home.engine.segment_client, peer.engine._reservations.planner
+        plan = dataclasses.replace(planner.plan_range(0, 30_000, False), duration_s=600)
+        if is_announced:
+            await peer.engine.segment_client.refresh_offers()
+        planner.start_plan(plan)
+        if not is_announced:
+            await client.refresh_offers()
+        monkeypatch.setattr(client, "_refresh_s", math.inf)
+        await wait_until(lambda: [node.name for node in client.list_peers()] == [other.name])
+        planner.finish_plan(plan)
+        await client.refresh_offers()
+        assert len(client.list_peers()) == 2
+
+
+async def test_a_short_backlog_lowers_a_peers_speed(tmp_path, monkeypatch):
     async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, *_):
         clients = home.engine.segment_client, peer.engine.segment_client
+        monkeypatch.setattr(clients[0], "_refresh_s", math.inf)
         await clients[1].refresh_offers()
-        clients[1].notify_peers(3600)
-        await wait_until(lambda: min(node.speed for node in clients[0].list_peers()) < 1e-3)
-        assert max(node.speed for node in clients[0].list_peers()) > 1e-3
+        speeds = {node.name: node.speed for node in clients[0].list_peers()}
+        clients[1].notify_peers(59)
+
+        def list_slowed_peers():
+            return [
+                node.name for node in clients[0].list_peers() if node.speed < speeds[node.name] / 2
+            ]
+
+        await wait_until(lambda: list_slowed_peers() == [peer.name])
 
 
 async def test_replies_match_reference(tmp_path, monkeypatch):

@@ -94,7 +94,7 @@ class PrefillPlan:
 
 
 class PrefillPlanner:
-    """`on_start` gets the duration of each interactive plan that starts."""
+    """`on_start` gets the duration of each plan that starts."""
 
     def __init__(
         self,
@@ -172,8 +172,7 @@ class PrefillPlanner:
 
     def start_plan(self, plan: PrefillPlan) -> None:
         self._active_plans.add(plan)
-        if plan.prefill_class is PrefillClass.INTERACTIVE:
-            self._on_start(plan.duration_s)
+        self._on_start(plan.duration_s)
 
     def finish_plan(self, plan: PrefillPlan) -> None:
         self._active_plans.discard(plan)

@@ -13,6 +13,7 @@ from stickymoe.engine.load_control.prefill_split import PrefillNode, Segment
 from stickymoe.engine.parallel_prefill.messages import (
     COMPUTE_SEGMENT,
     GET_OFFER,
+    MAX_DURATION_S,
     NOTIFY_PREFILL,
     SEGMENT_TIMEOUT_S,
     STREAM_ID_BITS,
@@ -38,6 +39,8 @@ _MAX_PEER_COUNT = 6
 _LINK_EFFICIENCY = 0.8
 _MIN_NOTICE_S = 0.05
 _HALF_SPEED_BACKLOG_S = 0.06
+_MAX_BACKLOG_S = 0.25
+"""A peer with more would refuse a segment, or start it too late. Then all segments are lost."""
 
 
 class SegmentClient:
@@ -69,9 +72,10 @@ class SegmentClient:
             self._refresh_s = time.monotonic() + _REFRESH_INTERVAL_S
             self._tasks.spawn_task(self.refresh_offers())
         return [
-            self._discount_offer(peer)
+            peer._replace(speed=peer.speed / (1 + backlog_s / _HALF_SPEED_BACKLOG_S))
             for peer in self._peers.values()
-            if self._dispatcher.get_peer_index(peer.name) != NO_PEER  # It may be lost.
+            if (backlog_s := self._estimate_backlog_s(peer.name)) < _MAX_BACKLOG_S
+            and self._dispatcher.get_peer_index(peer.name) != NO_PEER  # It may be lost.
         ]
 
     async def refresh_offers(self) -> None:
@@ -82,8 +86,9 @@ class SegmentClient:
     def notify_peers(self, duration_s: float) -> None:
         """Tell the near nodes that this one is busy with a prefill for `duration_s`."""
         if duration_s >= _MIN_NOTICE_S:
+            notice = PrefillNotice(min(duration_s, MAX_DURATION_S))
             for node in self._peers:
-                self._transport.send_notification(node, NOTIFY_PREFILL, PrefillNotice(duration_s))
+                self._transport.send_notification(node, NOTIFY_PREFILL, notice)
 
     async def compute_segments(
         self, sequence: RunningSequence, plan: PrefillPlan, cache_key: str
@@ -131,18 +136,18 @@ class SegmentClient:
         return False
 
     def _record_notice(self, node: str, notice: PrefillNotice) -> None:
-        start_s = max(time.monotonic(), self._busy_until_s.get(node, 0.0))
-        self._busy_until_s[node] = start_s + notice.duration_s
+        backlog_s = self._estimate_backlog_s(node) + notice.duration_s
+        self._busy_until_s[node] = time.monotonic() + backlog_s
 
-    def _discount_offer(self, peer: PrefillNode) -> PrefillNode:
-        busy_s = max(0.0, self._busy_until_s.get(peer.name, 0.0) - time.monotonic())
-        return peer._replace(speed=peer.speed / (1 + busy_s / _HALF_SPEED_BACKLOG_S))
+    def _estimate_backlog_s(self, node: str) -> float:
+        return max(0.0, self._busy_until_s.get(node, 0.0) - time.monotonic())
 
     async def _request_offer(self, node: str, rtt_s: float) -> PrefillNode | None:
         try:
             offer = await self._transport.call(node, GET_OFFER, None, SEGMENT_TIMEOUT_S)
         except ServiceError:
             return None
+        self._busy_until_s[node] = time.monotonic() + offer.backlog_s
         site = self._transport.config.get_node(node).site
         link = self._transport.get_link_state(site)
         byte_s = max(link.ns_per_byte * link.sender_count, MIN_BYTE_NS) / _LINK_EFFICIENCY / 1e9

@@ -10,15 +10,18 @@ from stickymoe.transport.rpc.methods import Method
 SEGMENT_TIMEOUT_S = 0.8
 """After this time without progress, a home computes the segments itself."""
 STREAM_ID_BITS = 62
+MAX_DURATION_S = 3600
 
-_Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 
 
 class PrefillOffer(msgspec.Struct, frozen=True):
-    """Fields of the same names in `PrefillNode`."""
+    """`speed` and `expert_wait_s` are those of `PrefillNode`."""
 
     speed: Annotated[float, msgspec.Meta(gt=0)]
     expert_wait_s: float
+    backlog_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """The total duration of the node's started prefills."""
 
 
 class CachedPrefix(msgspec.Struct, frozen=True):
@@ -48,7 +51,7 @@ class SegmentProgress(msgspec.Struct, frozen=True):
 
 
 class PrefillNotice(msgspec.Struct, frozen=True):
-    """The sender has started an interactive prefill, which its offer does not reflect."""
+    """The sender has started a prefill, which its offer does not reflect."""
 
     duration_s: _Seconds
 

@@ -64,7 +64,8 @@ class SegmentServer:
     async def _get_offer(self, _peer: str, _request: None) -> PrefillOffer:
         self._check_availability()
         node = self._get_local_node()
-        return PrefillOffer(node.speed, node.expert_wait_s)
+        backlog_s = self._planner.get_backlog_s(*PrefillClass)
+        return PrefillOffer(node.speed, node.expert_wait_s, backlog_s)
 
     async def _compute_segment(
         self, _peer: str, request: SegmentRequest, send_item: ItemCallback
