@@ -147,7 +147,7 @@ def test_an_end_user_with_many_turns_is_refused_before_the_others():
 
 
 def test_first_attempts_that_fill_the_node_do_not_starve_retries():
-    node, admitted_keys = Node(block_count=20), []
+    node, admission_times_s = Node(block_count=20), {}
     node.fill()
     keys = ["gone", "first", "second", "third"]
     assert all(isinstance(node.request(key), Refused) for key in keys)
@@ -157,9 +157,22 @@ def test_first_attempts_that_fill_the_node_do_not_starve_retries():
         if node.admission.get_load(node.now_s) <= 1:
             node.admit()
         for key in reversed(keys[1:]):
-            if key not in admitted_keys and not isinstance(node.request(key), Refused):
-                admitted_keys.append(key)
-    assert admitted_keys == keys[1:]
+            if key not in admission_times_s and not isinstance(node.request(key), Refused):
+                admission_times_s[key] = node.now_s
+    assert admission_times_s["first"] < admission_times_s["second"] <= admission_times_s["third"]
+
+
+def test_a_saturated_node_gives_few_of_its_admissions_to_retries():
+    node, retry_count = Node(block_count=20), 0
+    node.fill()
+    for _ in range(1000):
+        node.advance_time(0.25)
+        keys = [f"retry-{index}" for index in range(retry_count, retry_count + 5)]
+        retry_count += sum(not isinstance(node.request(key), Refused) for key in keys)
+        node.release(node.running[0])
+        if node.admission.get_load(node.now_s) <= 1:
+            node.admit()
+    assert 20 <= retry_count <= 30
 
 
 def test_retry_after_is_the_rank_over_the_rate_at_which_turns_end():

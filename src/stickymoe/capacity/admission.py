@@ -26,8 +26,11 @@ _MAX_KV_FRACTION = 0.95
 """The rest is for the growth of running replies."""
 _LIMIT_STEP = 0.1
 """Separates the load limits of late turns, of first attempts, and of tenants under their share."""
-_EXEMPT_FRACTION = 0.1
-"""Of a saturated node's admissions, about this fraction goes to the oldest refused requests."""
+_EXEMPT_FRACTION = 0.03
+"""Of a saturated node's admissions, about this fraction goes to the oldest refused requests.
+
+Each displaces a first attempt, whose dialogue then falls behind too (journal/overload-goodput.md).
+"""
 
 
 class Admission:
