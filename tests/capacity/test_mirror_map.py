@@ -11,6 +11,7 @@ from stickymoe.capacity.mirrors import (
     MIN_SWITCH_GAIN,
     PAIRING_COUNT,
     create_mirror_map,
+    is_short_cache_mirrored,
     prefers_mirror,
 )
 from stickymoe.capacity.selection import LoadReport
@@ -86,6 +87,8 @@ def test_a_single_node_or_one_without_a_disk_has_no_mirror(fields):
         ({"is_overloaded": True}, {}, 0, 1),
         ({"is_overloaded": True, "saturation": 1.01}, {"saturation": 0.99}, 0, 0),
         ({"is_draining": True}, {}, 0, 1),
+        ({"saturation": 1.05}, {"saturation": 0.94}, 0, 0),
+        ({"saturation": 1.3}, {"saturation": 0.94}, 0, 1),
     ],
 )
 def test_share_of_turns_that_run_at_the_mirror(
@@ -94,3 +97,20 @@ def test_share_of_turns_that_run_at_the_mirror(
     home, mirror = replace(AVERAGE, **home_changes), replace(AVERAGE, **mirror_changes)
     share = sum(prefers_mirror(key, home, mirror, extra_rtt_ms) for key in KEYS) / len(KEYS)
     assert share == pytest.approx(expected_share, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("home_changes", "mirror_saturation", "is_mirrored"),
+    [
+        ({}, 0.7, True),
+        ({}, 0.8, False),
+        ({"saturation": 0.9}, 0.8, False),
+        ({"saturation": 1.1}, 0.8, True),
+        ({"stream_gap_s": 0.08}, 0.9, True),
+    ],
+)
+def test_a_short_cache_is_copied_to_an_idle_mirror_or_one_that_gets_the_next_turn(
+    home_changes, mirror_saturation, is_mirrored
+):
+    mirror = replace(AVERAGE, mean_saturation=mirror_saturation)
+    assert is_short_cache_mirrored(replace(AVERAGE, **home_changes), mirror) == is_mirrored

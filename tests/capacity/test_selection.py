@@ -44,6 +44,7 @@ def test_entry_node_with_headroom_does_not_relay():
         {"saturation": 0.9},
         {"saturation": 0.95, "committed_tokens_per_core": 0.3e6},
         {"cache_fraction": 0.95},
+        {"entry_rate": 5.0},
         {"meets_slo": False},
         {"has_expert_coverage": False},
         {"is_draining": True},
@@ -54,6 +55,19 @@ def test_entry_node_without_headroom_spreads_new_dialogues(changes):
     counts = count_new_homes(create_reports(n0=changes))
     assert set(counts) == {"n1", "n2", "n3"}
     assert max(counts.values()) < 1.2 * min(counts.values())
+
+
+@pytest.mark.parametrize("turns_per_s", [0.1, 100])
+def test_a_busy_entry_node_gets_fewer_dialogues_before_its_saturation_shows_it(turns_per_s):
+    rates = {f"n{number}": turns_per_s * (17 if number == 0 else 1) for number in range(4)}
+    counts = Counter(dict.fromkeys(rates, 0))
+    for key in KEYS:
+        reports = {
+            node: LoadReport(2, 1e5 * counts[node], entry_rate=rate) for node, rate in rates.items()
+        }
+        (entry,) = random.Random(key).choices(list(rates), list(rates.values()))
+        counts[select_new_home(key, entry, reports, lambda node, entry=entry: node != entry)] += 1
+    assert counts["n0"] / (len(KEYS) / 4) == pytest.approx(0.8, abs=0.03)
 
 
 def test_overflow_prefers_near_nodes_and_reaches_far_ones_when_needed():

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from stickymoe.capacity.selection import (
     MAX_HEALTHY_SATURATION,
+    MIN_SATURATION,
+    OVERLOAD_SATURATION,
     RTT_SCALE_MS,
     LoadReport,
     draw_uniform,
@@ -81,7 +83,19 @@ def prefers_mirror(
     if max(home.saturation, mirror.saturation) < MAX_HEALTHY_SATURATION:
         gain -= SATURATION_PER_RTT_MS * extra_rtt_ms
     share = (gain - MIN_SWITCH_GAIN) / (MAX_SWITCH_GAIN - MIN_SWITCH_GAIN)
-    return not mirror.is_overloaded and draw_uniform(turn_key, "") < share
+    if mirror.is_overloaded or (mirror.saturation > OVERLOAD_SATURATION and share < 1):
+        return False
+    return draw_uniform(turn_key, "") < share
+
+
+def is_short_cache_mirrored(home: LoadReport, mirror: LoadReport) -> bool:
+    """Return whether a cache that is quick to rebuild is worth its copy after a turn.
+
+    It is if `mirror` has time to spare, or will get the next turn. Otherwise the long caches
+    suffice to balance the two nodes. With large experts, a copy costs nothing beside its turn.
+    """
+    limit = max(MIN_SATURATION + MIN_SWITCH_GAIN, home.saturation - MAX_SWITCH_GAIN)
+    return mirror.mean_saturation <= limit or home.stream_gap_s > 0
 
 
 def _draw_pair_scores(nodes: Sequence[str], seed: int) -> NDArray[np.float64]:

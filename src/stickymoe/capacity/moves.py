@@ -9,6 +9,7 @@ from statistics import median
 
 from stickymoe.capacity.selection import (
     LOCAL_LOAD_LIMIT,
+    OVERLOAD_SATURATION,
     LoadReport,
     Reports,
     compute_relative_loads,
@@ -20,8 +21,6 @@ MOVE_INTERVAL_S = 1.0
 MIN_MOVE_GAIN = 0.1
 # Per unit by which the source's saturation exceeds that threshold, and per `MOVE_INTERVAL_S`.
 MOVED_FRACTION = 0.04
-OVERLOAD_SATURATION = 0.92
-"""At this typical saturation, the few nodes with room would get every other node's refusals."""
 MIN_FETCH_SATURATION = 1.25
 """A turn that waits for its cache is late, which only on a slower home loses nothing."""
 

@@ -21,6 +21,8 @@ SATURATION_GAIN = 2.0
 # A node that exceeds the mean saturation by more has no headroom, however few its dialogues are.
 SATURATION_MARGIN = 0.08
 CACHE_FRACTION_LIMIT = 0.8
+# The share of a turn's work that is at its entry node: HTTP, pacing and relaying.
+ENTRY_WORK_FRACTION = 0.1
 # A site keeps its own clients' dialogues up to this relative load, but receives other sites' only
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
 LOCAL_LOAD_LIMIT = 1.05
@@ -38,6 +40,8 @@ MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
 MIN_SATURATION = 0.7
 # Above it a node takes no other's dialogues, because it would soon refuse them.
 MAX_HEALTHY_SATURATION = 0.85
+# Above it a node refuses some turns, and most that it would take from others are their retries.
+OVERLOAD_SATURATION = 0.92
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -59,6 +63,8 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     is_draining: bool = False
     stream_gap_s: float = 0.0
     """The time per token that a new dialogue would get. 0 for a model with small experts."""
+    entry_rate: float = 0.0
+    """The turns per second that have lately entered at this node, wherever they ran."""
 
     @property
     def eligibility(self) -> tuple[bool, bool, bool]:
@@ -166,15 +172,21 @@ def select_standby_nodes(key: str, sites_by_node: Mapping[str, Site]) -> list[st
 
 
 def compute_relative_loads(reports: Reports) -> dict[str, float]:
-    """Return each node's load on its scarcer resource, compute or cache space. 1 is average."""
+    """Return each node's load on its scarcer resource, compute or cache space. 1 is average.
+
+    Turns that enter at a node count before they cost anything, as while histories are loaded.
+    """
     values = reports.values()
     core_counts = [report.core_count for report in values]
     mean_tokens = fmean([report.committed_tokens_per_core for report in values], core_counts)
     mean_saturation = fmean([report.peak_saturation for report in values], core_counts)
     mean_cache_fraction = fmean([report.cache_fraction for report in values], core_counts)
+    mean_entry_rate = sum(report.entry_rate for report in values) / sum(core_counts)
+    entry_weight = ENTRY_WORK_FRACTION / mean_entry_rate if mean_entry_rate else 0.0
     return {
         node: max(
             report.committed_tokens_per_core / max(mean_tokens, 1.0)
+            + entry_weight * (report.entry_rate / report.core_count - mean_entry_rate)
             + SATURATION_GAIN * (report.peak_saturation - mean_saturation),
             report.peak_saturation / (mean_saturation + SATURATION_MARGIN),
             report.cache_fraction / max(mean_cache_fraction, CACHE_FRACTION_LIMIT),

@@ -39,7 +39,8 @@ def count_requests(*nodes):
 
 
 @pytest.mark.parametrize("entry_index", range(3))
-async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, entry_index):
+async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, monkeypatch, entry_index):
+    monkeypatch.setattr("stickymoe.dialogues.home.standby.MAX_REBUILD_TOKENS", 500)
     home, mirror, _ = nodes = await start_mirrored_dialogue(cluster)
     entry = nodes[entry_index]
     await set_token_gap(cluster, home, 0.1)
@@ -55,6 +56,26 @@ async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, entry_i
     assert (await entry.put_turn("a", 3)).usage.cached_tokens > 2000
     assert count_requests(home, mirror) == [2, 2]
     await verify_history(entry, "a", 4)
+
+
+async def test_busy_nodes_mirror_only_long_caches(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.dialogues.home.standby.MAX_REBUILD_TOKENS", 3000)
+    monkeypatch.setattr("stickymoe.dialogues.balancing.balancer.SATURATION_TIME_CONSTANT_S", 0.2)
+    home, mirror, _ = await start_mirrored_dialogue(cluster)
+    for node in home, mirror:
+        await set_token_gap(cluster, node, 0.09)
+    await home.put_turn("a", 1, MESSAGE)
+    assert not home.dialogues.home._standby._pending_token_counts
+    assert mirror.caches.count_tokens(KEY) < 2000
+    await home.put_turn("a", 2, MESSAGE)
+    await wait_until(lambda: mirror.caches.count_tokens(KEY) > 3000)
+
+
+async def test_a_node_reports_the_turns_that_enter_at_it(cluster):
+    home, _, other = await start_mirrored_dialogue(cluster)
+    await other.put_turn("a", 1)
+    await wait_until(lambda: other.dialogues.balancer._create_report().entry_rate > 0)
+    assert not cluster.get_mirror(KEY, home).dialogues.balancer._create_report().entry_rate
 
 
 @pytest.mark.parametrize("cause", ["missing_cache", "refusal"])

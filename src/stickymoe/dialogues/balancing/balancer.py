@@ -49,6 +49,7 @@ class HomeBalancer:
         self._get_placement = get_placement
         self._saturation = self._mean_saturation = selection.MIN_SATURATION
         self._mean_token_gap_s = 0.0
+        self._entry_count, self._entry_rate = 0, 0.0
         self._is_draining = False
         self._first_branches = LruCache[str](_FIRST_BRANCH_CAPACITY)
         self._sites_by_node = {
@@ -77,12 +78,17 @@ class HomeBalancer:
             weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / SATURATION_TIME_CONSTANT_S)
             self._mean_saturation += weight * (self._saturation - self._mean_saturation)
             self._mean_token_gap_s += weight * (load.token_gap_s - self._mean_token_gap_s)
+            self._entry_rate += weight * (self._entry_count / POLL_INTERVAL_S - self._entry_rate)
+            self._entry_count = 0
             if poll_index % POLLS_PER_REPORT == 0:
                 self.committed_load.remove_expired()
             report = self._create_report()
             if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
                 self._publish_report(report)
             await asyncio.sleep(get_aligned_delay_s(POLL_INTERVAL_S))
+
+    def record_entered_turn(self) -> None:
+        self._entry_count += 1
 
     def set_draining(self, is_draining: bool) -> None:
         self._is_draining = is_draining
@@ -231,6 +237,10 @@ class HomeBalancer:
         is_better = mirrors.prefers_mirror(f"{key}/{index}", home_report, report, extra_rtt_ms)
         return mirror if is_better and self._policy == "balanced" else None
 
+    def mirrors_short_caches(self, mirror: str) -> bool:
+        report = self._get_report(mirror)
+        return report is None or mirrors.is_short_cache_mirrored(self.report, report)
+
     def list_standby_nodes(self, key: str) -> list[str]:
         """Return the nodes that may hold a standby copy. Every node computes the same list."""
         if not self._config.topology.policies.standby_caches:
@@ -279,6 +289,7 @@ class HomeBalancer:
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
             stream_gap_s=stream_gap_s,
+            entry_rate=self._entry_rate,
         )
 
     def _publish_report(self, report: LoadReport) -> None:

@@ -72,6 +72,7 @@ class HomeResolver:
         return node
 
     def record_route(self, route: RoutedTurn) -> None:
+        self._balancer.record_entered_turn()
         for key in route.hint_keys:
             self._site_hints.record_home(key, route.home)
         self.counters["local_turns" if route.home == self._node_name else "relayed_turns"] += 1

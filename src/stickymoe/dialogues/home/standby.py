@@ -1,7 +1,8 @@
 """Keeps standby copies of a home's caches on other nodes' disks, and fetches them when needed.
 
 A *mirror* is a copy at a partner node, extended after every turn, so either node can run the next
-turn (journal/mirrors.md).
+turn (journal/mirrors.md). Busy nodes mirror only caches over `MAX_REBUILD_TOKENS`, which halves the
+bytes and lets all copies fit on their disks (journal/overload-goodput.md).
 
 If that node is at the same site, or missing, a long cache has a copy at another site, to bound
 the rebuild after a site's loss. A rebuild's cost grows with the square of its length, and a copy's
@@ -76,7 +77,10 @@ class StandbyCaches:
         remote_node = self._get_remote_node(Placement(key, key), token_count, self._config.name)
         if remote_node and not self._costs.is_copy_faster(remote_node, token_count):
             remote_node = None
-        for node in filter(None, (self._get_mirror(key), remote_node)):
+        mirror, is_short = self._get_mirror(key), token_count <= MAX_REBUILD_TOKENS
+        if mirror and is_short and not self._balancer.mirrors_short_caches(mirror):
+            mirror = None
+        for node in filter(None, (mirror, remote_node)):
             if (key, node) not in self._pending_token_counts:
                 self._tasks.spawn_task(self._repeat_until_copied(key, node))
             self._pending_token_counts[key, node] = token_count
