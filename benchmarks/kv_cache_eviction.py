@@ -39,6 +39,26 @@ def get_lru_weight(_token_count: int) -> float:
 POLICIES = {"lru": get_lru_weight, "size": math.sqrt, "cost": get_cost_aware_weight}
 
 
+def iterate_turns(
+    rng: random.Random, key_prefix: str = ""
+) -> Iterator[tuple[str, int, int, int, int]]:
+    """Yield the key, the lengths of history, prompt and total, and the following think time."""
+
+    def draw_value(name: str) -> int:
+        mean, sigma, maximum = (WORKLOAD[name][field] for field in ("mean", "sigma", "max"))
+        return min(maximum, math.ceil(rng.lognormvariate(math.log(mean) - sigma**2 / 2, sigma)))
+
+    while True:
+        key, length = key_prefix + rng.randbytes(8).hex(), 0
+        for _ in range(draw_value("turn_count")):
+            prompt_length = length + draw_value("message_tokens")
+            total_length = prompt_length + draw_value("reply_tokens")
+            if total_length > len(TOKEN_IDS):
+                break
+            yield key, length, prompt_length, total_length, draw_value("think_time_s")
+            length = total_length
+
+
 class NodeSimulation:
     def __init__(self, policy: EvictionPolicy) -> None:
         config = load_model("synthetic-small").config
@@ -50,23 +70,11 @@ class NodeSimulation:
         self.counts: Counter[str] = Counter()
         self.now_s, self.token_gap_s = 0.0, TOKEN_GAP_S
 
-    def run_dialogues(self, rng: random.Random, key_prefix: str = "") -> Iterator[float]:
+    def run_dialogues(self, rng: random.Random) -> Iterator[float]:
         """Run one dialogue after another, yielding each wait in seconds."""
-
-        def draw_value(name: str) -> int:
-            mean, sigma, maximum = (WORKLOAD[name][field] for field in ("mean", "sigma", "max"))
-            return min(maximum, math.ceil(rng.lognormvariate(math.log(mean) - sigma**2 / 2, sigma)))
-
-        while True:
-            key, length = key_prefix + rng.randbytes(8).hex(), 0
-            for _ in range(draw_value("turn_count")):
-                prompt_length = length + draw_value("message_tokens")
-                total_length = prompt_length + draw_value("reply_tokens")
-                if total_length > len(TOKEN_IDS):
-                    break
-                yield from self.run_turn(key, length, prompt_length, total_length)
-                length = total_length
-                yield draw_value("think_time_s")
+        for *turn, think_time_s in iterate_turns(rng):
+            yield from self.run_turn(*turn)
+            yield think_time_s
 
     def run_turn(self, key: str, history: int, prompt: int, total: int) -> Iterator[float]:
         while not (lease := self.leases.acquire(key, TOKEN_IDS[:prompt], total, self.now_s)):

@@ -3,39 +3,44 @@
     python -m benchmarks.site_simulation scenarios/dunmere.toml --dialogues-per-core 145
 
 The policies in `stickymoe.capacity` are the real code, and see reports that are noisy and seconds
-old. The machines are a model that is fitted to the runs on 43 sites (journal/partners.md). It ranks
-policies, and predicts no capacity.
+old. The clients are those of the standard workload. The machines are a model that is fitted to one
+run (journal/overload-goodput.md), so it ranks policies, and predicts no capacity.
 """
 
 import argparse
 import heapq
 import itertools
 import math
+import multiprocessing
 import os
 import random
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.simulated_machines import MEAN_CONTEXT_TOKENS, Machines
-from stickymoe.capacity import mirrors, moves, selection
+from benchmarks import simulated_machines
+from benchmarks.simulated_machines import TOKENS_PER_PASS, Machines
+from stickymoe.capacity import admission, compute_load, mirrors, moves, selection
+from stickymoe.capacity.interface import Demand, Refused
 from stickymoe.config.topology import load_topology
 from stickymoe.dialogues.balancing.committed_load import DIALOGUE_BASE_TOKENS
+from stickymoe.dialogues.home import standby
 
-FEATURES = ("siblings", "partners", "fallback", "moves")
-"""Mirrors in the home's site or in other sites; a second node after a refusal; background moves."""
-COLUMNS = ("good", "late", "gaps", "refused", "switched", "fetched", "moved", "in site")
+COLUMNS = ("good", "late", "gaps", "refused", "held up", "late starts")
+COLUMNS += ("switched", "redirects", "fetched", "moved", "in site")
 """In percent of the turns."""
-LOSS_COLUMNS = ("others", "zone", "after return")
-MEAN_TURN_COUNT, SITE_ZIPF = 12, 0.65
-LOAD_S, DIALOGUES_PER_SELECTION = 50, 6
+LOSS_COLUMNS = ("others", "zone")
+SITE_ZIPF, TURN_TOKENS, MAX_CONTEXT_TOKENS = 0.65, 550, 32_000
+LOAD_S, DIALOGUES_PER_SELECTION, LAST_PERIOD_S = 50, 6, 60
 BURST_S, BURST_LOAD_FACTOR, BURST_SITE_FRACTION = range(120, 150), 1.5, 0.2
 LOSS_S = range(20, 85)
-SWITCH_DELAY_S, REFUSAL_DELAY_S, RETRY_DELAY_S = 0.005, 0.05, 3
-PREFILL_S_PER_TOKEN, FETCH_S_PER_TOKEN, FETCH_DELAY_S = 0.05e-3, 0.03e-3, 0.06
+SWITCH_DELAY_S, REFUSAL_DELAY_S, ENTRY_DELAY_S = 0.005, 0.05, 0.015
+PREFILL_S_PER_TOKEN, FETCH_S_PER_TOKEN, FETCH_DELAY_S = 0.04e-3, 0.03e-3, 0.06
+# In decoded tokens. 92 Mbit/s of copies then take 5% of a node, which is an estimate.
+REBUILD_COST_PER_TOKEN, COPY_COST_PER_TOKEN = 0.25, 0.006
+KV_BITS_PER_TOKEN, COPY_PADDING_TOKENS = 768 * 8, 256
 REPORT_INTERVAL_S, REPORT_NOISE = 4, 0.05
 
 
@@ -43,12 +48,17 @@ REPORT_INTERVAL_S, REPORT_NOISE = 4, 0.05
 class Dialogue:
     key: str
     entry_site: int
+    turn_count: int
+    turn_index: int
     context_tokens: float
+    mirrored_tokens: float = 0.0
     home: int = -1
-    has_mirror: bool = True
-    is_running: bool = False
-    is_retrying: bool = False
-    turn_index: int = 0
+    demand: Demand | None = None
+    """Of its running turn."""
+    refusal_s: int | None = None
+    """When its current turn was first refused."""
+    is_held_up: bool = False
+    reply_tokens: float = 0.0
     due_s: float = 0.0
 
     @property
@@ -57,10 +67,10 @@ class Dialogue:
 
 
 class Simulation:
-    def __init__(self, arguments, features, seed):
+    def __init__(self, arguments, seed):
         topology = load_topology(arguments.topology)
-        self._arguments, self._features, self._rng = arguments, features, random.Random(seed)
-        sites = topology.sites
+        self._arguments, self._rng = arguments, random.Random(seed)
+        sites = [site for site in topology.sites if site.zone in (arguments.zones or [site.zone])]
         counts = [arguments.nodes_per_site or site.node_count for site in sites]
         self._sites = np.repeat(range(len(sites)), counts)
         self._names = [f"n{index}" for index in range(len(self._sites))]
@@ -76,13 +86,9 @@ class Simulation:
         self._cores = np.array([sites[site].cores_per_node for site in self._sites])
         self._zones = np.unique([site.zone for site in sites], return_inverse=True)[1]
         self._machines = Machines(
-            self._sites, self._zones, self._cores, arguments.median_steal, seed
+            self._sites, self._zones, self._cores, arguments.median_steal, arguments.speed, seed
         )
-        self._mirrors = mirrors.MirrorMap([], None)
-        if "siblings" in features or "partners" in features:
-            self._mirrors = mirrors.create_mirror_map(
-                topology, sites_by_node, lambda *_: "partners" in features
-            )
+        self._mirrors = mirrors.create_mirror_map(topology, sites_by_node, lambda *_: True)
         self._edges = [index for index, site in enumerate(sites) if site.kind == "edge"]
         self._rng.shuffle(self._edges)
         self._entry_weights = list(np.cumsum(np.arange(1, len(self._edges) + 1) ** -SITE_ZIPF))
@@ -100,54 +106,67 @@ class Simulation:
         # Turns are due on their entry site's clock, which runs faster during a burst.
         self._due_turns, self._clocks_s = [[] for _ in sites], np.zeros(len(sites))
         self._events, self._counts, self._now_s = [], Counter(), 0
-        self._passes_s = []
+        self._passes_s, self._waits_s, self._retry_after_s = [], [], 0.0
 
     def run(self):
         arguments = self._arguments
-        for _ in range(LOAD_S):
+        for self._now_s in range(-arguments.lead_in_s - LOAD_S, -arguments.lead_in_s):
             self._publish_reports()
-            self._now_s += 1
             model = None
             for index in range(int(arguments.dialogues_per_core * self._cores.sum() / LOAD_S)):
-                model = self._create_dialogue(model if index % DIALOGUES_PER_SELECTION else None)
-                interval_s = 17.5 + self._draw_length(100 * math.e, 1.0, 900)  # Weighted by length.
-                self._schedule_turn(model, interval_s * self._rng.random())
+                model = self._load_history(model if index % DIALOGUES_PER_SELECTION else None)
         for self._now_s in range(-arguments.lead_in_s, arguments.duration_s):
             if self._now_s == 0:
                 self._counts.clear()
                 self._passes_s.clear()
             self._advance_second()
-        counts = self._counts
+        counts, node_count = self._counts, len(self._names)
+        for *_, dialogue in self._events:
+            if dialogue.is_held_up or dialogue.refusal_s is not None:
+                due_s = dialogue.due_s + self._draw_interval_s(dialogue)
+                while due_s < self._clocks_s[dialogue.entry_site]:
+                    counts.update(("turns", "held up"))
+                    due_s += self._draw_interval_s(dialogue)
         results = {name: 100 * counts[name] / counts["turns"] for name in COLUMNS}
         for name in LOSS_COLUMNS * arguments.site_loss:
             results[name] = 100 * counts[name, True] / (counts[name, True] + counts[name, False])
-        for percent in 50, 90, 99:
-            results[f"pass p{percent}"] = 1000 * np.percentile(self._passes_s, percent)
-        return results
+        waiting = (event[-1] for event in self._events)
+        waits_s = [self._now_s - item.refusal_s for item in waiting if item.refusal_s is not None]
+        copied_bits = counts["copied tokens"] * KV_BITS_PER_TOKEN
+        return results | {
+            "last good/s": 172 * counts["last good"] / LAST_PERIOD_S / node_count,
+            "copy Mbit/s": copied_bits / arguments.duration_s / node_count / 1e6,
+            "pass p50": 1000 * np.median(self._passes_s),
+            "wait p90": np.percentile([0, *self._waits_s, *waits_s], 90),
+        }
 
     def _advance_second(self):
         if self._arguments.site_loss and self._now_s in (LOSS_S.start, LOSS_S.stop):
             self._lost_site = self._edges[0] if self._now_s in LOSS_S else None
             self._machines.is_lost = self._sites == self._lost_site
-        self._machines.advance_second()
+        self._machines.advance_second(self._now_s)
         self._publish_reports()
+        dialogues = []
         while self._events and self._events[0][0] <= self._now_s:
-            dialogue = heapq.heappop(self._events)[-1]
-            self._finish_turn(dialogue) if dialogue.is_running else self._start_turn(dialogue)
+            dialogues.append(heapq.heappop(self._events)[-1])
+        load_factor = self._arguments.surge if 0 <= self._now_s < self._arguments.surge_s else 1
         for site, due_turns in enumerate(self._due_turns):
             is_burst = self._now_s in BURST_S and site in self._burst_sites
-            self._clocks_s[site] += BURST_LOAD_FACTOR if is_burst else 1
+            self._clocks_s[site] += load_factor * (BURST_LOAD_FACTOR if is_burst else 1)
             while due_turns and due_turns[0][0] <= self._clocks_s[site]:
-                self._start_turn(heapq.heappop(due_turns)[-1])
-        if "moves" in self._features:
-            self._move_dialogues()
+                dialogues.append(heapq.heappop(due_turns)[-1])
+        self._rng.shuffle(dialogues)
+        for dialogue in dialogues:
+            self._finish_turn(dialogue) if dialogue.demand else self._start_turn(dialogue)
+        self._move_dialogues()
 
     def _publish_reports(self):
         machines = self._machines
         for index, name in enumerate(self._names):
-            gap_s = machines.token_gap_s[index] * self._rng.lognormvariate(0, REPORT_NOISE)
+            noise = self._rng.lognormvariate(0, REPORT_NOISE)
+            load = machines.admissions[index].get_load(self._now_s)
             saturation = selection.compute_saturation(
-                gap_s, machines.utilization[index], machines.get_load(index)
+                noise * machines.pass_s[index] / TOKENS_PER_PASS, machines.utilization[index], load
             )
             deviation = saturation - self._mean_saturation[index]
             self._mean_saturation[index] += deviation / selection.SATURATION_TIME_CONSTANT_S
@@ -159,25 +178,37 @@ class Simulation:
                     float(self._committed[index] / self._cores[index]),
                     float(saturation),
                     float(self._mean_saturation[index]),
-                    is_overloaded=machines.get_load(index) > 1,
+                    is_overloaded=load > 1,
+                    entry_rate=float(noise * machines.entry_shares[index]),
                 )
 
-    def _create_dialogue(self, model=None):
+    def _load_history(self, model):
         """With `model`, the dialogue has its entry site and its home."""
-        (site,) = self._rng.choices(self._edges, cum_weights=self._entry_weights)
-        context_tokens = min(self._rng.expovariate(1 / MEAN_CONTEXT_TOKENS), 32_000)
-        dialogue = Dialogue(str(next(self._ids)), site, context_tokens)
-        if model is not None:
+        turn_count = self._draw_turn_count(12 * math.exp(0.9**2))  # Weighted by length.
+        dialogue = self._create_dialogue(turn_count, self._rng.randrange(turn_count))
+        if model is None:
+            entry_node = self._draw_entry_node(dialogue)
+            self._set_home(dialogue, self._select_new_home(dialogue, entry_node, self._reports))
+        else:
             dialogue.entry_site = model.entry_site
             self._set_home(dialogue, f"n{model.home}")
-            return dialogue
-        entry_node = self._draw_entry_node(dialogue)
-        get_rtt_ms = self._rtts_ms[self._sites[entry_node]].__getitem__
-        self._set_home(
-            dialogue,
-            selection.select_new_home(dialogue.key, f"n{entry_node}", self._reports, get_rtt_ms),
-        )
+        self._update_mirror(dialogue)
+        self._machines.background_tokens[:] = 0
+        interval_s = 17.5 + self._draw_length(100 * math.e, 1.0, 900)
+        self._schedule_turn(dialogue, interval_s * self._rng.random())
         return dialogue
+
+    def _draw_turn_count(self, mean):
+        return math.ceil(self._draw_length(mean, 0.9, MAX_CONTEXT_TOKENS / TURN_TOKENS - 1))
+
+    def _create_dialogue(self, turn_count, turn_index):
+        (site,) = self._rng.choices(self._edges, cum_weights=self._entry_weights)
+        key, context_tokens = str(next(self._ids)), TURN_TOKENS * turn_index
+        return Dialogue(key, site, turn_count, turn_index, context_tokens)
+
+    def _select_new_home(self, dialogue, entry_node, reports):
+        get_rtt_ms = self._rtts_ms[self._sites[entry_node]].__getitem__
+        return selection.select_new_home(dialogue.key, f"n{entry_node}", reports, get_rtt_ms)
 
     def _draw_entry_node(self, dialogue):
         site = dialogue.entry_site
@@ -204,97 +235,155 @@ class Simulation:
     def _draw_length(self, mean, sigma, maximum):
         return min(mean * self._rng.lognormvariate(-(sigma**2) / 2, sigma), maximum)
 
+    def _draw_interval_s(self, dialogue):
+        return 0.05 * dialogue.reply_tokens + self._draw_length(100, 1.0, 900)
+
     def _start_turn(self, dialogue):
         machines, entry_node = self._machines, self._draw_entry_node(dialogue)
-        rtts_ms = self._rtts_ms[self._sites[entry_node]]
-        is_displaced = machines.is_lost[dialogue.home]
-        delay_s = self._route_turn(dialogue, rtts_ms)
+        if is_first_attempt := dialogue.refusal_s is None:
+            dialogue.reply_tokens = self._draw_length(350, 0.8, 2000)
+        is_displaced = dialogue.home >= 0 and machines.is_lost[dialogue.home]
+        delay_s = self._route_turn(dialogue, entry_node)
         home, outcome = dialogue.home, "refused"
         if delay_s is not None:
-            pass_s = machines.pass_s[home]
-            sigma = 0.24 + 0.5 * machines.steal[home]
-            delay_s += 0.9 * pass_s * self._rng.lognormvariate(0, sigma)
-            delay_s += PREFILL_S_PER_TOKEN * self._draw_length(200, 1.7, 8000)
+            pass_s, sigma = machines.pass_s[home], 0.2 + 0.5 * machines.steal[home]
+            delay_s += (0.045 + 0.5 * pass_s) * self._rng.lognormvariate(0, 1.2 * sigma)
+            delay_s += ENTRY_DELAY_S + PREFILL_S_PER_TOKEN * self._draw_length(200, 1.7, 8000)
             if home != entry_node:
-                delay_s += rtts_ms[f"n{home}"] / 1000
+                delay_s += self._rtts_ms[self._sites[entry_node]][f"n{home}"] / 1000
                 delay_s += self._rng.expovariate(1 / machines.get_mean_relay_s(entry_node))
-            gap_s = machines.token_gap_s[home] * self._rng.lognormvariate(0, 0.9 * sigma)
+            gap_s = pass_s / TOKENS_PER_PASS * self._rng.lognormvariate(0, 0.75 * sigma)
             outcome = "late" if delay_s > 0.3 else "gaps" if gap_s > 0.14 else "good"
-        if not dialogue.is_retrying:
-            self._counts.update(("turns", outcome))
-            self._counts["in site"] += self._sites[home] == dialogue.entry_site
-            self._passes_s.append(machines.pass_s[home])
-            self._count_turn_of_loss(dialogue, is_displaced, outcome == "good")
-        dialogue.is_retrying = delay_s is None
-        if dialogue.is_retrying:
-            return self._schedule_event(dialogue, RETRY_DELAY_S * self._rng.uniform(0.5, 3))
-        reply_tokens = self._draw_length(350, 0.8, 2000)
-        dialogue.due_s += 0.05 * reply_tokens + self._draw_length(100, 1.0, 900)
-        dialogue.is_running = True
-        machines.running_weights[home] += dialogue.weight
-        return self._schedule_event(dialogue, reply_tokens * gap_s * 0.95)
+        if is_first_attempt and not dialogue.is_held_up:
+            self._count_turn(dialogue, outcome, is_displaced)
+        elif is_first_attempt:
+            self._counts.update(("turns", "held up"))
+        self._counts["late starts"] += (
+            delay_s is not None and dialogue.is_held_up >= is_first_attempt
+        )
+        if delay_s is None:
+            dialogue.refusal_s = self._now_s if is_first_attempt else dialogue.refusal_s
+            return self._schedule_event(dialogue, self._retry_after_s * self._rng.uniform(1, 1.25))
+        if not is_first_attempt:
+            self._waits_s.append(self._now_s - dialogue.refusal_s)
+        dialogue.is_held_up |= not is_first_attempt
+        dialogue.refusal_s = None
+        return self._schedule_event(dialogue, dialogue.reply_tokens * pass_s / TOKENS_PER_PASS)
 
-    def _count_turn_of_loss(self, dialogue, is_displaced, is_good):
-        if self._now_s >= LOSS_S.stop:
-            self._counts["after return", is_good] += 1
-        elif self._now_s in LOSS_S and not is_displaced:
-            self._counts["others", is_good] += 1
+    def _count_turn(self, dialogue, outcome, is_displaced):
+        counts, is_good = self._counts, outcome == "good"
+        counts.update(("turns", outcome))
+        counts["in site"] += self._sites[dialogue.home] == dialogue.entry_site
+        counts["last good"] += is_good and self._now_s >= self._arguments.duration_s - LAST_PERIOD_S
+        self._passes_s.append(self._machines.pass_s[dialogue.home])
+        if self._now_s in LOSS_S and not is_displaced:
+            counts["others", is_good] += 1
             if self._zones[self._sites[dialogue.home]] == self._zones[self._edges[0]]:
-                self._counts["zone", is_good] += 1
+                counts["zone", is_good] += 1
 
-    def _route_turn(self, dialogue, rtts_ms):
+    def _route_turn(self, dialogue, entry_node):
         """Set the dialogue's home. Return the delay before its prefill, or None for a refusal."""
-        reports, home = self._reports, f"n{dialogue.home}"
+        reports, rtts_ms = self._reports, self._rtts_ms[self._sites[entry_node]]
+        if dialogue.turn_index == 0:
+            home = self._select_new_home(dialogue, entry_node, reports)
+            if self._try_home(dialogue, home):
+                return 0.0
+            others = {node: report for node, report in reports.items() if node != home}
+            home = self._select_new_home(dialogue, entry_node, others)
+            return REFUSAL_DELAY_S if self._try_home(dialogue, home) else None
+        home, turn_key = f"n{dialogue.home}", f"{dialogue.key}/{dialogue.turn_index}"
         mirror = self._mirrors.get_mirror(dialogue.key, home)
         mirror = mirror if mirror in reports else None
         if home not in reports:
-            target = mirror or selection.select_replacement_home(dialogue.key, reports)
-            self._set_home(dialogue, target)
-            if not (mirror and dialogue.has_mirror):
-                self._machines.add_rebuild(dialogue.home, dialogue.context_tokens)
-            return 1.0
-        delay_s, turn_key = 0.0, f"{dialogue.key}/{dialogue.turn_index}"
+            return self._replace_lost_home(dialogue, mirror)
+        delay_s, has_mirror = 0.0, dialogue.mirrored_tokens == dialogue.context_tokens
         if mirror and mirrors.prefers_mirror(
             turn_key, reports[home], reports[mirror], rtts_ms[mirror] - rtts_ms[home]
         ):
-            may_fetch = (
-                reports[home].saturation > moves.MIN_FETCH_SATURATION and reports[mirror].has_room
-            )
-            may_fetch &= "fallback" in self._features
-            if (dialogue.has_mirror or may_fetch) and self._is_admitted(dialogue, mirror):
-                return self._switch_home(dialogue, mirror, dialogue.has_mirror)
+            is_slow = reports[home].saturation > moves.MIN_FETCH_SATURATION
+            may_fetch = is_slow and reports[mirror].has_room
+            if (has_mirror or may_fetch) and self._try_home(dialogue, mirror):
+                return self._finish_switch(dialogue, dialogue.mirrored_tokens)
             delay_s += rtts_ms[mirror] / 1000 + 0.01
-        if self._is_admitted(dialogue, home):
+            self._counts["redirects"] += 1
+        if self._try_home(dialogue, home):
             return delay_s
-        if "fallback" not in self._features:
-            return None
+        retry_after_s = self._retry_after_s
         target = moves.select_fallback(turn_key, home, mirror, reports, rtts_ms.__getitem__)
-        if target is None or not self._is_admitted(dialogue, target):
+        if target is None or not self._try_home(dialogue, target):
+            self._retry_after_s = retry_after_s
             return None
-        has_cache = target == mirror and dialogue.has_mirror
-        return delay_s + REFUSAL_DELAY_S + self._switch_home(dialogue, target, has_cache)
+        held_tokens = dialogue.mirrored_tokens * (target == mirror)
+        dialogue.mirrored_tokens = held_tokens
+        return delay_s + REFUSAL_DELAY_S + self._finish_switch(dialogue, held_tokens)
 
-    def _is_admitted(self, dialogue, name):
-        return self._machines.get_load(int(name[1:])) <= (0.9 if dialogue.is_retrying else 1)
+    def _replace_lost_home(self, dialogue, mirror):
+        if mirror is None or self._reports[mirror].is_overloaded:
+            mirror = selection.select_replacement_home(dialogue.key, self._reports)
+        if not self._try_home(dialogue, mirror):
+            return None
+        missing_tokens = dialogue.context_tokens - dialogue.mirrored_tokens
+        self._machines.background_tokens[dialogue.home] += REBUILD_COST_PER_TOKEN * missing_tokens
+        dialogue.mirrored_tokens = 0
+        return 1.0
 
-    def _switch_home(self, dialogue, name, has_cache):
+    def _try_home(self, dialogue, name):
+        machines, index = self._machines, int(name[1:])
+        demand = machines.create_demand(index, dialogue.key, dialogue.context_tokens)
+        decision = machines.admissions[index].request_admission(demand, self._now_s)
+        if isinstance(decision, Refused):
+            self._retry_after_s = decision.retry_after_s
+            return False
         self._set_home(dialogue, name)
-        self._counts["switched" if has_cache else "fetched"] += 1
-        if has_cache:
-            return SWITCH_DELAY_S
-        return FETCH_DELAY_S + FETCH_S_PER_TOKEN * dialogue.context_tokens
+        dialogue.demand = demand
+        machines.running_costs_s[index] += demand.pass_cost_s
+        return True
+
+    def _finish_switch(self, dialogue, held_tokens):
+        """Return its delay."""
+        if missing_tokens := dialogue.context_tokens - held_tokens:
+            self._counts["fetched"] += 1
+            self._charge_copy(dialogue.home, dialogue.home, missing_tokens)
+            return FETCH_DELAY_S + FETCH_S_PER_TOKEN * missing_tokens
+        self._counts["switched"] += 1
+        return SWITCH_DELAY_S
+
+    def _charge_copy(self, sender, receiver, token_count):
+        token_count += COPY_PADDING_TOKENS
+        self._counts["copied tokens"] += token_count
+        for index in sender, receiver:
+            self._machines.background_tokens[index] += COPY_COST_PER_TOKEN * token_count
+
+    def _update_mirror(self, dialogue):
+        home = f"n{dialogue.home}"
+        mirror = self._mirrors.get_mirror(dialogue.key, home)
+        if self._rng.random() < self._arguments.evicted_mirrors:
+            dialogue.mirrored_tokens = 0
+        reports = [self._reports.get(node) for node in (home, mirror)]
+        is_long = dialogue.context_tokens > standby.MAX_REBUILD_TOKENS
+        if all(reports) and (is_long or mirrors.is_short_cache_mirrored(*reports)):
+            missing_tokens = dialogue.context_tokens - dialogue.mirrored_tokens
+            self._charge_copy(dialogue.home, int(mirror[1:]), missing_tokens)
+            dialogue.mirrored_tokens = dialogue.context_tokens
+        if self._rng.random() < self._arguments.evicted_mirrors:
+            dialogue.mirrored_tokens = 0
 
     def _finish_turn(self, dialogue):
-        dialogue.is_running = False
+        machines, home = self._machines, dialogue.home
+        machines.admissions[home].release_turn(dialogue.demand, self._now_s)
+        machines.running_costs_s[home] -= dialogue.demand.pass_cost_s
+        dialogue.demand = None
         dialogue.turn_index += 1
-        self._machines.running_weights[dialogue.home] -= dialogue.weight
-        mirror = self._mirrors.get_mirror(dialogue.key, f"n{dialogue.home}")
-        is_evicted = self._rng.random() < self._arguments.missing_mirrors
-        dialogue.has_mirror = mirror in self._reports and not is_evicted
-        due_in_s = max(dialogue.due_s - self._clocks_s[dialogue.entry_site], 0)
-        if self._rng.random() < 1 / MEAN_TURN_COUNT:
+        dialogue.context_tokens += TURN_TOKENS
+        self._committed[home] += TURN_TOKENS
+        self._update_mirror(dialogue)
+        due_in_s = dialogue.due_s - self._clocks_s[dialogue.entry_site]
+        due_in_s += self._draw_interval_s(dialogue)
+        is_held_up = dialogue.is_held_up and due_in_s < 0
+        if dialogue.turn_index == dialogue.turn_count:
             self._set_home(dialogue, None)
-            dialogue = self._create_dialogue()
+            dialogue = self._create_dialogue(self._draw_turn_count(12), 0)
+        dialogue.is_held_up = is_held_up
         self._schedule_turn(dialogue, self._clocks_s[dialogue.entry_site] + due_in_s)
 
     def _move_dialogues(self):
@@ -304,53 +393,58 @@ class Simulation:
             due_count = min(moves.count_due_moves(report, level, len(homed)), 8)
             if not (move_count := int(due_count + self._rng.random())):
                 continue
-            idle = (dialogue for dialogue in homed.values() if not dialogue.is_running)
+            idle = (dialogue for dialogue in homed.values() if not dialogue.demand)
             for dialogue in heapq.nsmallest(move_count, idle, key=lambda item: item.weight):
                 get_rtt_ms = self._rtts_ms[dialogue.entry_site].__getitem__
                 key = f"{dialogue.key}/{self._now_s}"
                 if target := moves.select_move_target(key, name, self._reports, get_rtt_ms):
+                    self._charge_copy(dialogue.home, int(target[1:]), dialogue.context_tokens)
                     self._set_home(dialogue, target)
+                    dialogue.mirrored_tokens = 0
+                    self._update_mirror(dialogue)
                     self._counts["moved"] += 1
 
 
 def run_simulation(arguments, policy, seed):
-    features = policy.split("+")
-    for name, value in (feature.split("=") for feature in features if "=" in feature):
-        (module, *_) = (item for item in (mirrors, moves, selection) if hasattr(item, name))
-        setattr(module, name, type(getattr(module, name))(value))
-    return Simulation(arguments, features, seed).run()
+    modules = mirrors, moves, selection, admission, compute_load, standby, simulated_machines
+    for name, value in (item.split("=") for item in policy.split("+") if item != "default"):
+        for module in modules:
+            if hasattr(module, name):
+                setattr(module, name, float(value))
+    return Simulation(arguments, seed).run()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("topology", type=Path)
+    parser.add_argument("--zones", nargs="+", help="only these, for a shorter run")
     parser.add_argument("--dialogues-per-core", type=float, default=145)
     parser.add_argument("--nodes-per-site", type=int)
-    parser.add_argument("--median-steal", type=float, default=0.06)
-    parser.add_argument("--missing-mirrors", type=float, default=0.05, help="a fraction")
+    parser.add_argument("--speed", type=float, default=1.0, help="relative to the fitted run")
+    parser.add_argument("--median-steal", type=float, default=0.01)
+    parser.add_argument("--evicted-mirrors", type=float, default=0.02, help="a fraction per turn")
     parser.add_argument("--site-loss", action="store_true", help="of the busiest entry site")
-    parser.add_argument("--lead-in-s", type=int, default=100, help="after the idle history load")
-    parser.add_argument("--duration-s", type=int, default=200)
+    parser.add_argument("--surge", type=float, default=1.0, help="a factor on the turn rate")
+    parser.add_argument("--surge-s", type=float, default=math.inf, help="its duration")
+    parser.add_argument("--lead-in-s", type=int, default=60, help="after the idle history load")
+    parser.add_argument("--duration-s", type=int, default=300)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument(
-        "--policies",
-        nargs="+",
-        default=["siblings", "partners+fallback+moves"],
-        help=f"each joins any of {FEATURES} and CONSTANT=VALUE with +",
+        "--policies", nargs="+", default=["default"], help="each joins CONSTANT=VALUE items with +"
     )
     arguments = parser.parse_args()
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), max_tasks_per_child=1) as pool:
+    with multiprocessing.Pool(len(os.sched_getaffinity(0)), maxtasksperchild=1) as pool:
         futures = {
             policy: [
-                pool.submit(run_simulation, arguments, policy, seed)
+                pool.apply_async(run_simulation, (arguments, policy, seed))
                 for seed in range(arguments.seeds)
             ]
             for policy in arguments.policies
         }
         for policy, runs in futures.items():
             cells = (
-                name + " " + "/".join(f"{run.result()[name]:.1f}" for run in runs)
-                for name in runs[0].result()
+                name + " " + "/".join(f"{run.get()[name]:.1f}" for run in runs)
+                for name in runs[0].get()
             )
             print(f"{policy}:", ", ".join(cells), flush=True)
 
