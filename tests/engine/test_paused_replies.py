@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from stickymoe.engine.watchdog import StallDetector
+from stickymoe.engine.watchdog import DECODE_SAMPLE_INTERVAL_S, DECODE_TIMEOUT_S, StallDetector
 from stickymoe.errors import UnavailableError
 from tests.support.engines import assert_matches_reference, create_request, start_engines
 from tests.support.waiting import wait_until
@@ -73,6 +73,16 @@ async def test_an_engine_whose_worker_has_stopped_fails_its_turns_and_takes_no_m
         await wait_until(lambda: not node.engine.get_load().is_hung)
         request = create_request("b", 10)
         assert_matches_reference(request, await node.generate(request))
+
+
+async def test_a_reply_without_a_new_token_fails_after_the_decode_timeout(tmp_path):
+    async with start_engines(tmp_path) as (node, *_):
+        generation = node.engine.submit(create_request("a", 10, max_tokens=9000), lambda _: None)
+        await wait_until(generation.get_decoded_length)
+        for _ in range(round(DECODE_TIMEOUT_S / DECODE_SAMPLE_INTERVAL_S) + 1):
+            node.engine._fail_stalled_replies()
+        with pytest.raises(UnavailableError, match="stopped making progress"):
+            await generation.wait()
 
 
 def test_only_a_state_that_never_changes_is_stalled():

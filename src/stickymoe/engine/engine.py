@@ -35,6 +35,7 @@ from stickymoe.engine.prefix_claims import PrefixClaims
 from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
 from stickymoe.engine.step_loop.pacing import choose_buffer_ns
 from stickymoe.engine.watchdog import (
+    DECODE_SAMPLE_INTERVAL_S,
     DECODE_TIMEOUT_S,
     POLL_TIMEOUT_S,
     WORKER_TIMEOUT_S,
@@ -122,7 +123,7 @@ class Engine:
         self._workers = workers
         self._worker_stalls = StallDetector[tuple[int, int]](WORKER_TIMEOUT_S, SAMPLE_INTERVAL_S)
         self._reply_stalls = StallDetector[tuple[EngineGeneration, int | None]](
-            DECODE_TIMEOUT_S, SAMPLE_INTERVAL_S
+            DECODE_TIMEOUT_S, DECODE_SAMPLE_INTERVAL_S
         )
         self._long_polls = StallDetector[tuple[int, int]](POLL_TIMEOUT_S, SAMPLE_INTERVAL_S)
         self._is_hung = False
@@ -138,6 +139,7 @@ class Engine:
         self.dispatcher.start()
         self._executor.start()
         self._executor.assign_cpus()
+        self._tasks.spawn_essential_task(self._monitor_replies())
         self._tasks.spawn_essential_task(self._monitor_load())
 
     async def close(self) -> None:
@@ -267,7 +269,7 @@ class Engine:
         if not task.cancelled():
             task.exception()  # Nobody awaits an aborted generation.
 
-    def _fail_stalled_generations(self) -> None:
+    def _check_workers(self) -> None:
         steps = [(index, item.step_ns) for index, item in enumerate(self._workers) if item.step_ns]
         if self._long_polls.find_stalled(steps):
             os.eventfd_write(self.dispatcher.exchange.wakeup_fd, 1)
@@ -275,16 +277,25 @@ class Engine:
         if is_hung and not self._is_hung:
             logger.error("a worker thread has hung")
         self._is_hung = is_hung
-        states = [(item, item.get_decoded_length()) for item in self._last_generations.values()]
-        stalled_states = self._reply_stalls.find_stalled(state for state in states if state[1])
-        for state in states if is_hung else stalled_states:
-            state[0].fail(_STALL_MESSAGE)
+        if is_hung:
+            for generation in list(self._last_generations.values()):
+                generation.fail(_STALL_MESSAGE)
+
+    def _fail_stalled_replies(self) -> None:
+        states = ((item, item.get_decoded_length()) for item in self._last_generations.values())
+        for generation, _ in self._reply_stalls.find_stalled(state for state in states if state[1]):
+            generation.fail(_STALL_MESSAGE)
+
+    async def _monitor_replies(self) -> None:
+        while True:
+            await asyncio.sleep(get_aligned_delay_s(DECODE_SAMPLE_INTERVAL_S))
+            self._fail_stalled_replies()
 
     async def _monitor_load(self) -> None:
         while True:
             due_s = time.monotonic() + (delay_s := get_aligned_delay_s(SAMPLE_INTERVAL_S))
             await asyncio.sleep(delay_s)
-            self._fail_stalled_generations()
+            self._check_workers()
             self._monitor.record_sample(self.dispatcher.sample_link_utilization())
             delay_s = max(time.monotonic() - due_s, 0.0)
             sample = dataclasses.replace(self._get_sample(), event_loop_delay_s=delay_s)

@@ -12,6 +12,8 @@ POLL_TIMEOUT_S = 1.5
 """The poller is then woken: its own timeout does not advance while a signal stops the process."""
 DECODE_TIMEOUT_S = 30.0
 """Longer than the expert exchange retries a call, after which the reply fails by itself."""
+DECODE_SAMPLE_INTERVAL_S = 3.0
+"""A sample reads every running reply."""
 
 
 class StallDetector(Generic[StateT]):
