@@ -292,10 +292,13 @@ class NodeEnvironment:
                 if isinstance(request, Read)
                 else self.timeouts.accept_hedge_margin_s
             )
-            # More calls cannot make up for this node's own event loop, and only add to its delay.
-            return nodes[:size], nodes[size:], rtt_s + margin_s + self._transport.loop_delay.delay_s
+            return nodes[:size], nodes[size:], self.compute_hedge_delay_s(rtt_s, margin_s)
         nodes = [node for node in requests if node not in congested]
         return nodes, congested, self.timeouts.congested_call_delay_s
+
+    def compute_hedge_delay_s(self, rtt_s: float, margin_s: float) -> float:
+        """More calls cannot make up for this node's own event loop, and only add to its delay."""
+        return rtt_s + margin_s + self._transport.loop_delay.delay_s
 
     def _get_quorum_size(self) -> int:
         return self.shard_map.replica_count // 2 + 1
