@@ -84,6 +84,11 @@ class DialogueLog:
         """Whether the last votes showed a full disk. `take_over` needs a quorum without."""
         return bool(self._proposer.full_replicas)
 
+    @property
+    def promised_at_s(self) -> float:
+        """The Unix time of the latest ballot in the last votes, by its proposer's clock."""
+        return self._proposer.highest_promise.time_s
+
     def get_history_token(self) -> HistoryToken:
         return self._create_history_token(self._get_snapshot().entries)
 

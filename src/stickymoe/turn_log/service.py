@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -25,6 +26,8 @@ from stickymoe.turn_log.core.reconfiguration import (
     advance_shard_map,
     read_shard_map,
 )
+from stickymoe.turn_log.core.records import Head
+from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import (
     SHARD_MAP_KEY,
     UNKNOWN_SHARD_MAP,
@@ -32,6 +35,7 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.dialogue_log import (
+    REVOCATION_PREFIX,
     DialogueLog,
     HistoryToken,
     is_revocation,
@@ -62,6 +66,7 @@ __all__ = ["DialogueLog", "HistoryToken", "TurnLog"]
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
+SCAN_ROW_COUNT = 1024
 PEER_MAP_INTERVAL_S = 5.0
 SECONDS_PER_DAY = 86_400
 
@@ -235,6 +240,20 @@ class TurnLog:
                     yield key, entries[-1].payload
             await asyncio.sleep(min(SCAN_PAGE_INTERVAL_S, page_s))
             start_s = time.monotonic()
+
+    async def scan_unused_keys(self, before_s: float) -> AsyncIterator[str]:
+        """Yield the local keys without payloads whose last promise precedes that Unix time."""
+
+        def read_page(after_id: int, _replica: Replica) -> tuple[dict[str, Head], int | None]:
+            return self._worker.store.list_unused_heads(after_id, SCAN_ROW_COUNT, REVOCATION_PREFIX)
+
+        after_id: int | None = 0
+        while after_id is not None:
+            heads, after_id = await self._worker.run_job(partial(read_page, after_id))
+            for key, head in heads.items():
+                if head.promised.time_s < before_s:
+                    yield key
+            await asyncio.sleep(SCAN_PAGE_INTERVAL_S)
 
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""

@@ -5,7 +5,7 @@ import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
-from itertools import count
+from itertools import count, starmap
 from operator import ne
 from pathlib import Path
 
@@ -29,7 +29,7 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.digest_tables import DIGEST_SCHEMA, compute_key_hash
 from stickymoe.turn_log.directory_id import read_directory_id
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
-from stickymoe.turn_log.head_table import IS_TOMBSTONE, RECORD_KEY_MARKER, HeadTable
+from stickymoe.turn_log.head_table import IS_TOMBSTONE, RECORD_KEY_MARKER, HeadTable, decode_head
 from stickymoe.turn_log.log_identity import LogIdentity
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
@@ -112,6 +112,28 @@ class SqliteStore(HeadTable):
             "ORDER BY entries.id LIMIT ?",
             (after_id * MAX_ENTRY_COUNT, limit),
         ).fetchall()
+
+    def list_unused_heads(
+        self, after_id: int, row_count: int, ignored_prefix: bytes
+    ) -> tuple[dict[str, Head], int | None]:
+        """Return some of the next `row_count` heads, and the `after_id` of later ones.
+
+        Those are not purged, and have no last entry unless it begins with `ignored_prefix`.
+        """
+        [(last_id,)] = self.connection.execute(
+            "SELECT max(id) FROM (SELECT id FROM heads WHERE id > ? ORDER BY id LIMIT ?)",
+            (after_id, row_count),
+        ).fetchall()
+        rows = self.connection.execute(
+            f"SELECT key, head, checksum FROM heads WHERE id > ? AND id <= ? "
+            f"AND NOT ({IS_TOMBSTONE}) AND coalesce(("
+            "SELECT substr(payload, 1, ?) = ? FROM entries "
+            f"WHERE entries.id >= heads.id * {MAX_ENTRY_COUNT} "
+            f"AND entries.id < (heads.id + 1) * {MAX_ENTRY_COUNT} ORDER BY entries.id DESC LIMIT 1"
+            "), true)",
+            (after_id, last_id, len(ignored_prefix), ignored_prefix),
+        )
+        return dict(starmap(decode_head, rows.fetchall())), last_id
 
     def erase_expired_keys(self, limit: int) -> bool:
         keys = self._list_expired_keys(limit)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from stickymoe.errors import NotFoundError, UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
-from stickymoe.turn_log.service import DialogueLog, TurnLog
+from stickymoe.turn_log.service import SECONDS_PER_DAY, DialogueLog, TurnLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
 from tests.support.waiting import wait_until
@@ -51,6 +51,39 @@ async def test_age_is_that_of_the_last_turn(cluster):
     await expire_turns_before(cluster, cutoff_s)
     assert sum(node.dialogues.retention.expired_count for node in cluster.nodes) == 69
     await verify_history(node, "d0", 2)
+
+
+async def test_id_without_a_saved_turn_is_deleted_after_tombstone_days(cluster):
+    log = cluster.nodes[0].log
+    names = "promised", "revoked", "retried", "saved", "#record"
+    views = {name: log.open_dialogue(f"alice/{name}") for name in names}
+    for view in views.values():
+        await view.take_over()
+    await views["revoked"].revoke("label")
+    await views["saved"].revoke("label")
+    cutoff_s = time.time()
+    await cluster.nodes[1].log.open_dialogue("alice/retried").take_over()
+    await cluster.nodes[0].put_turn("saved", 0)
+
+    async def list_deleted_names(time_s):
+        for node in cluster.nodes:
+            node.dialogues.clock.fetch_confirmed_time = AsyncMock(return_value=time_s)
+            await node.dialogues.retention.delete_idle_dialogues(lifetime_s)
+        await asyncio.gather(*(view.read() for view in views.values()))
+        return [name for name, view in views.items() if view.is_deleted]
+
+    lifetime_s = create_topology().tombstone_days * SECONDS_PER_DAY
+    assert await list_deleted_names(cutoff_s + lifetime_s / 2) == []
+    assert await list_deleted_names(cutoff_s + lifetime_s) == ["promised", "revoked"]
+
+
+async def test_revocation_outlasts_a_shorter_retention(cluster):
+    await (view := cluster.nodes[0].log.open_dialogue("alice/revoked")).revoke("label")
+
+    await expire_turns_before(cluster, time.time())
+
+    await view.read()
+    assert view.revoked_labels == ["label"]
 
 
 async def test_turn_saved_after_the_idle_check_keeps_the_dialogue(cluster, monkeypatch):

@@ -3,6 +3,7 @@
 Each replica scans its own log file for candidates. A quorum read confirms each one, and the
 tombstone competes with any new turn for the same log slot, so a saved turn is never expired early.
 Of the settings of a dialogue's replicas, the longest applies, so a stale one deletes nothing.
+An id whose first turn was never saved is deleted too, since only a tombstone can end its promise.
 """
 
 import asyncio
@@ -55,7 +56,10 @@ class RetentionSweeper:
 
     async def delete_idle_dialogues(self, retention_s: float, rank_delay_s: float = 0.0) -> None:
         """Each replica of a dialogue waits `rank_delay_s` longer than the previous one."""
-        cutoff_s = await self._clock.fetch_confirmed_time() - retention_s
+        time_s = await self._clock.fetch_confirmed_time()
+        tombstone_s = self._transport.config.topology.tombstone_days * SECONDS_PER_DAY
+        # A revocation lasts at least as long as a tombstone.
+        cutoff_s, unused_cutoff_s = time_s - retention_s, time_s - max(retention_s, tombstone_s)
         days_by_node: dict[str, float | None] = {self._transport.config.name: self._retention_days}
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_DELETIONS)
 
@@ -66,10 +70,12 @@ class RetentionSweeper:
             rank = await self._fetch_rank(key, days_by_node) if overdue_s > 0 else None
             return rank is not None and overdue_s > rank * rank_delay_s
 
-        async def expire_dialogue(key: str, payload: bytes) -> None:
+        async def expire_dialogue(key: str, payload: bytes | None) -> None:
             async with contain_failure("dialogue expiry", backoff_s=0):
                 with contextlib.suppress(RetryableError):  # The next sweep retries this key.
-                    if not payload:  # An interrupted deletion's tombstone, which a read completes.
+                    if payload is None:
+                        await self._delete_if_unused(key, unused_cutoff_s)
+                    elif not payload:  # A read completes an interrupted deletion.
                         await self._turn_log.open_dialogue(key).read()
                     elif await self._delete_if_idle(key, cutoff_s):
                         self.expired_count += 1
@@ -83,6 +89,12 @@ class RetentionSweeper:
                     if not payload or await is_due(key, payload):
                         await semaphore.acquire()
                         tasks.create_task(expire_dialogue(key, payload))
+            async for key in self._turn_log.scan_unused_keys(unused_cutoff_s):
+                if self._turn_log.is_fenced:
+                    return
+                if parse_dialogue_key(key) and await self._fetch_rank(key, days_by_node) == 0:
+                    await semaphore.acquire()
+                    tasks.create_task(expire_dialogue(key, None))
 
     async def _fetch_rank(self, key: str, days_by_node: dict[str, float | None]) -> int | None:
         """Return how many other replicas expire `key` before this node does.
@@ -105,6 +117,13 @@ class RetentionSweeper:
 
     async def _serve_retention_days(self, _peer: str, _request: None) -> float:
         return self._retention_days
+
+    async def _delete_if_unused(self, key: str, cutoff_s: float) -> None:
+        """Delete the id unless it has a turn, or one has begun after `cutoff_s`."""
+        view = self._turn_log.open_dialogue(key)
+        await view.read()
+        if not view.payloads and 0 < view.promised_at_s < cutoff_s:
+            await view.delete_if_length(0)
 
     async def _delete_if_idle(self, key: str, cutoff_s: float) -> bool:
         """Delete the dialogue unless it has a turn, even a concurrent one, after `cutoff_s`."""

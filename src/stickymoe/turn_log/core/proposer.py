@@ -54,7 +54,7 @@ class Proposer:
         self._environment = environment
         self._key = key
         self._needs_space = needs_space
-        self._highest_promise = NO_BALLOT
+        self.highest_promise = NO_BALLOT
         self._quorum_sites: list[str] = []
         # A ballot that a quorum promised, and that has no proposal for slot `len(entries)`.
         self._ballot: Ballot | None = None
@@ -169,7 +169,7 @@ class Proposer:
 
     async def _try_prepare(self, home: str | None, needs_space: bool) -> bool:
         self._ballot = None
-        ballot = self._environment.create_ballot(self._highest_promise.round + 1)
+        ballot = self._environment.create_ballot(self.highest_promise.round + 1)
         request = Prepare(self._key, len(self.entries), ballot, home, needs_space=needs_space)
         if (quorum := await self._send_to_members(request)) is None:
             return False
@@ -266,7 +266,7 @@ class Proposer:
         self._has_quorum = quorum is not None
         if quorum is not None:
             self._quorum_sites = [shard_map.locations[vote.node].site for vote in quorum]
-            self._highest_promise = max(vote.head.promised for vote in quorum)
-            if self._ballot is not None and self._ballot < self._highest_promise:
+            self.highest_promise = max(vote.head.promised for vote in quorum)
+            if self._ballot is not None and self._ballot < self.highest_promise:
                 self._ballot = None
         return quorum

@@ -24,6 +24,11 @@ class Ballot(Record, frozen=True, order=True):
     round: int
     incarnation: int
 
+    @property
+    def time_s(self) -> float:
+        """A node's rounds are at least its Unix time, in microseconds."""
+        return self.round / 1e6
+
 
 NO_BALLOT = Ballot(0, 0)
 
