@@ -8,6 +8,7 @@ import io
 import itertools
 import json
 import random
+import tracemalloc
 import zlib
 
 import pytest
@@ -171,6 +172,22 @@ async def test_unfinished_headers_share_one_budget(cluster, monkeypatch):
             writer.write(unfinished_head)
         await wait_until(lambda: len(server.connections) <= 3)
         assert (await send_parts(authenticated, [request]))[0] == 200
+
+
+async def test_aborted_headers_are_freed_within_one_loop_iteration(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.api.http.connection.MAX_UNAUTHENTICATED_BYTES", 2_000_000)
+    unfinished_head = b"GET /health HTTP/1.1\r\n" + b"X-Note: %b\r\n" % (b"a" * 8000) * 50
+    server = cluster.nodes[0].server._runner.server
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(50):
+            await stack.enter_async_context(open_connection(cluster))
+        await wait_until(lambda: len(server.connections) >= 50)
+        tracemalloc.start()
+        stack.callback(tracemalloc.stop)
+        for connection in server.connections:
+            if connection.transport is not None:
+                connection.data_received(unfinished_head)
+        assert tracemalloc.get_traced_memory()[1] < 8_000_000
 
 
 @pytest.mark.parametrize("has_key", [False, True])

@@ -96,6 +96,9 @@ class HttpConnection(web.RequestHandler):
     def abort_connection(self) -> None:
         if self._open_transport is not None:
             self._open_transport.abort()
+            # Until `connection_lost`, this iteration may read from hundreds of other connections.
+            self.force_close()
+            self._parser = None
         elif self.handshake_socket is not None:
             with contextlib.suppress(OSError):
                 self.handshake_socket.shutdown(socket.SHUT_RDWR)
