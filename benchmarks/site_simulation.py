@@ -31,7 +31,7 @@ from stickymoe.dialogues.home import standby
 COLUMNS = ("good", "late", "gaps", "refused", "held up", "late starts")
 COLUMNS += ("switched", "redirects", "fetched", "moved", "in site")
 """In percent of the turns."""
-LOSS_COLUMNS = ("others", "zone")
+LOSS_COLUMNS = ("others", "zone", "displaced and admitted")
 SITE_ZIPF, TURN_TOKENS, MAX_CONTEXT_TOKENS = 0.65, 550, 32_000
 LOAD_S, DIALOGUES_PER_SELECTION, LAST_PERIOD_S = 50, 6, 60
 BURST_S, BURST_LOAD_FACTOR, BURST_SITE_FRACTION = range(120, 150), 1.5, 0.2
@@ -144,6 +144,8 @@ class Simulation:
         if self._arguments.site_loss and self._now_s in (LOSS_S.start, LOSS_S.stop):
             self._lost_site = self._edges[0] if self._now_s in LOSS_S else None
             self._machines.is_lost = self._sites == self._lost_site
+            self._publish_reports()
+            self._resume_lost_streams()
         self._machines.advance_second(self._now_s)
         self._publish_reports()
         dialogues = []
@@ -159,6 +161,13 @@ class Simulation:
         for dialogue in dialogues:
             self._finish_turn(dialogue) if dialogue.demand else self._start_turn(dialogue)
         self._move_dialogues()
+
+    def _resume_lost_streams(self):
+        for index in np.flatnonzero(self._machines.is_lost):
+            for dialogue in [item for item in self._homed[index].values() if item.demand]:
+                self._release_turn(dialogue)
+                if self._route_turn(dialogue, self._draw_entry_node(dialogue)) is None:
+                    dialogue.refusal_s = self._now_s  # It retries when its reply would have ended.
 
     def _publish_reports(self):
         machines = self._machines
@@ -276,7 +285,9 @@ class Simulation:
         counts["in site"] += self._sites[dialogue.home] == dialogue.entry_site
         counts["last good"] += is_good and self._now_s >= self._arguments.duration_s - LAST_PERIOD_S
         self._passes_s.append(self._machines.pass_s[dialogue.home])
-        if self._now_s in LOSS_S and not is_displaced:
+        if is_displaced:
+            counts["displaced and admitted", outcome != "refused"] += 1
+        elif self._now_s in LOSS_S:
             counts["others", is_good] += 1
             if self._zones[self._sites[dialogue.home]] == self._zones[self._edges[0]]:
                 counts["zone", is_good] += 1
@@ -318,18 +329,27 @@ class Simulation:
         return delay_s + REFUSAL_DELAY_S + self._finish_switch(dialogue, held_tokens)
 
     def _replace_lost_home(self, dialogue, mirror):
-        if mirror is None or self._reports[mirror].is_overloaded:
+        report, is_long = (
+            self._reports.get(mirror),
+            dialogue.context_tokens > standby.MAX_REBUILD_TOKENS,
+        )
+        if (
+            not report
+            or report.is_overloaded
+            or not (is_long or mirrors.can_replace_lost_home(report))
+        ):
             mirror = selection.select_replacement_home(dialogue.key, self._reports)
-        if not self._try_home(dialogue, mirror):
+        if not self._try_home(dialogue, mirror, is_resumed=True):
             return None
         missing_tokens = dialogue.context_tokens - dialogue.mirrored_tokens
         self._machines.background_tokens[dialogue.home] += REBUILD_COST_PER_TOKEN * missing_tokens
         dialogue.mirrored_tokens = 0
         return 1.0
 
-    def _try_home(self, dialogue, name):
+    def _try_home(self, dialogue, name, is_resumed=False):
         machines, index = self._machines, int(name[1:])
         demand = machines.create_demand(index, dialogue.key, dialogue.context_tokens)
+        demand.is_resumed = is_resumed
         decision = machines.admissions[index].request_admission(demand, self._now_s)
         if isinstance(decision, Refused):
             self._retry_after_s = decision.retry_after_s
@@ -368,14 +388,16 @@ class Simulation:
         if self._rng.random() < self._arguments.evicted_mirrors:
             dialogue.mirrored_tokens = 0
 
-    def _finish_turn(self, dialogue):
-        machines, home = self._machines, dialogue.home
-        machines.admissions[home].release_turn(dialogue.demand, self._now_s)
-        machines.running_costs_s[home] -= dialogue.demand.pass_cost_s
+    def _release_turn(self, dialogue):
+        self._machines.admissions[dialogue.home].release_turn(dialogue.demand, self._now_s)
+        self._machines.running_costs_s[dialogue.home] -= dialogue.demand.pass_cost_s
         dialogue.demand = None
+
+    def _finish_turn(self, dialogue):
+        self._release_turn(dialogue)
         dialogue.turn_index += 1
         dialogue.context_tokens += TURN_TOKENS
-        self._committed[home] += TURN_TOKENS
+        self._committed[dialogue.home] += TURN_TOKENS
         self._update_mirror(dialogue)
         due_in_s = dialogue.due_s - self._clocks_s[dialogue.entry_site]
         due_in_s += self._draw_interval_s(dialogue)

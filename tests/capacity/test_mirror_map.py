@@ -10,6 +10,7 @@ from stickymoe.capacity.mirrors import (
     MAX_SWITCH_GAIN,
     MIN_SWITCH_GAIN,
     PAIRING_COUNT,
+    can_replace_lost_home,
     create_mirror_map,
     is_short_cache_mirrored,
     prefers_mirror,
@@ -106,7 +107,6 @@ def test_share_of_turns_that_run_at_the_mirror(
         ({}, 0.8, False),
         ({"saturation": 0.9}, 0.8, False),
         ({"saturation": 1.1}, 0.8, True),
-        ({"stream_gap_s": 0.08}, 0.9, True),
     ],
 )
 def test_a_short_cache_is_copied_to_an_idle_mirror_or_one_that_gets_the_next_turn(
@@ -114,3 +114,8 @@ def test_a_short_cache_is_copied_to_an_idle_mirror_or_one_that_gets_the_next_tur
 ):
     mirror = replace(AVERAGE, mean_saturation=mirror_saturation)
     assert is_short_cache_mirrored(replace(AVERAGE, **home_changes), mirror) == is_mirrored
+
+
+def test_large_experts_have_every_cache_mirrored():
+    report = replace(AVERAGE, saturation=0.9, mean_saturation=0.9, stream_gap_s=0.08)
+    assert is_short_cache_mirrored(report, report) and can_replace_lost_home(report)

@@ -133,7 +133,7 @@ class Admission:
         )
 
     def _choose_load_limit(self, demand: Demand, is_late: bool, now_s: float) -> float:
-        if demand.is_resumed:  # Its user has read a part, and a refusal would stall the rest.
+        if demand.is_resumed:  # Its user has already waited for an interruption.
             return 1 + 2 * _LIMIT_STEP
         users = self._user_costs.get(demand.tenant)
         is_heavy_user = users is not None and users.is_over_share(demand.end_user)

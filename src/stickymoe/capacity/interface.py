@@ -64,7 +64,7 @@ class Demand:
     is_rebuild: bool = False
     has_waiting_user: bool = True
     is_resumed: bool = False
-    """It continues a reply that was admitted before, here or at a lost home."""
+    """It continues a reply that was admitted before, or a dialogue whose home is lost."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -88,14 +88,24 @@ def prefers_mirror(
     return draw_uniform(turn_key, "") < share
 
 
+def mirrors_every_cache(mirror: LoadReport) -> bool:
+    """Return whether `mirror` has time to spare, or copies cost nothing beside large experts."""
+    return mirror.mean_saturation <= MIN_SATURATION + MIN_SWITCH_GAIN or mirror.stream_gap_s > 0
+
+
 def is_short_cache_mirrored(home: LoadReport, mirror: LoadReport) -> bool:
     """Return whether a cache that is quick to rebuild is worth its copy after a turn.
 
-    It is if `mirror` has time to spare, or will get the next turn. Otherwise the long caches
-    suffice to balance the two nodes. With large experts, a copy costs nothing beside its turn.
+    Between busy nodes it is only if `mirror` will get the next turn. Smaller differences in
+    saturation are evened out by the long caches.
     """
-    limit = max(MIN_SATURATION + MIN_SWITCH_GAIN, home.saturation - MAX_SWITCH_GAIN)
-    return mirror.mean_saturation <= limit or home.stream_gap_s > 0
+    gain = home.saturation - mirror.mean_saturation
+    return mirrors_every_cache(mirror) or gain >= MAX_SWITCH_GAIN
+
+
+def can_replace_lost_home(mirror: LoadReport) -> bool:
+    """A lost site has few partners, so its turns scatter over all nodes if those are busy."""
+    return mirrors_every_cache(mirror) and all(mirror.eligibility[:2]) and not mirror.is_overloaded
 
 
 def _draw_pair_scores(nodes: Sequence[str], seed: int) -> NDArray[np.float64]:

@@ -166,6 +166,7 @@ class Engine:
         self._kv_cache.mark_used(request.cache_key)
         cached_count = self._predict_cached_tokens(request, predecessor is not None)
         is_resumed = bool(request.forced_token_ids) or self._parts.paused_replies.has_reply(request)
+        is_resumed |= request.is_displaced
         try:
             reservation = self._reservations.reserve_turn(request, cached_count, is_resumed)
         except BusyError as error:

@@ -42,6 +42,8 @@ class GenerationRequest:
 
     The callback then gets them like any others, and the result is the same as without them.
     """
+    is_displaced: bool = False
+    """Whether a node that should have served the turn is lost. Admission then prefers it."""
 
     @property
     def max_length(self) -> int:

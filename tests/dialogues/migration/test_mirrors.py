@@ -161,6 +161,20 @@ async def test_a_crashed_homes_dialogue_resumes_at_its_mirror(cluster):
     assert count_requests(mirror) == [1]
 
 
+async def test_a_lost_homes_short_dialogue_avoids_a_busy_mirror_and_is_preferred(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr("stickymoe.dialogues.balancing.balancer.SATURATION_TIME_CONSTANT_S", 0.2)
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    await set_token_gap(cluster, mirror, 0.09)
+    monkeypatch.setattr(other.dialogues.balancer, "select_home", lambda *_: other.config.name)
+    await home.stop()
+    await wait_until(lambda: not other.dialogues.balancer.is_available(home.config.name))
+    assert (await other.put_turn("a", 1)).usage.cached_tokens > 1000
+    await other.put_turn("a", 2)
+    assert [request.is_displaced for request in other.engine.requests] == [True, False]
+
+
 async def test_a_home_that_has_lost_its_cache_fetches_the_mirror(cluster):
     home, mirror, _ = await start_mirrored_dialogue(cluster)
     home.engine.drop_cache(KEY)

@@ -232,7 +232,7 @@ class HomeBalancer:
         if report is None:
             return None
         if home_report is None or home in excluded_nodes:
-            return mirror if all(report.eligibility[:2]) and not report.is_overloaded else None
+            return mirror if mirrors.can_replace_lost_home(report) else None
         extra_rtt_ms = self._rtts_ms[mirror] - self._rtts_ms[home]
         is_better = mirrors.prefers_mirror(f"{key}/{index}", home_report, report, extra_rtt_ms)
         return mirror if is_better and self._policy == "balanced" else None

@@ -262,6 +262,7 @@ class Home(HomeState):
             cache_salt=prefix.cache_salt,
             retry_key=call.retry_key,
             end_user=min(call.origin.user_keys, default=""),
+            is_displaced=not all(map(self._balancer.is_available, call.excluded_nodes)),
         )
         turn = RunningTurn(
             call,
