@@ -62,7 +62,8 @@ async def conversation(cluster):
     return conversation
 
 
-async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, conversation):
+async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, conversation, monkeypatch):
+    monkeypatch.setattr("stickymoe.dialogues.home.standby.MAX_REBUILD_TOKENS", 500)
     home, mirror, entry_node = conversation.select_nodes()
     for slow_node, fast_node in [(home, mirror), (mirror, home)]:
         await set_token_gap(cluster, fast_node, 0)
