@@ -74,7 +74,8 @@ def _fill_tile(decoder: Decoder, head: KvHead, tile: AttentionTile, start_query:
         tile.slots[index] = slot = get_slot(head.rows[row])
         first_slot, last_slot = min(first_slot, slot), max(last_slot, slot)
     tile.first_masked_group = min(first_slot // GROUP_SIZE, head.first_branch_group)
-    tile.last_slot, tile.group_count = last_slot, last_slot // GROUP_SIZE + 1
+    tile.group_count = last_slot // GROUP_SIZE + 1
+    head.last_slot = max(head.last_slot, last_slot)
     return end_query
 
 
@@ -105,7 +106,7 @@ def _sum_values(
 ) -> None:
     step = _get_chunk_groups(tile_count)
     for index in range(tile_count):
-        start_values(tiles[index], decoder.head_dim)
+        start_values(head, tiles[index], decoder.head_dim)
     for channel in range(0, decoder.head_dim, VALUE_LANES):
         for start in range(0, group_count, step):
             for index in range(tile_count):
@@ -151,7 +152,7 @@ def _attend_head(
     query, fits_cache = 0, _fits_cache(decoder, head.rows[0])
     while query < query_count:
         is_cached, was_read = was_read and fits_cache, True
-        tile_count = group_count = read_count = 0
+        tile_count = group_count = read_count = head.last_slot = 0
         while query < query_count and tile_count < (1 if is_cached else MAX_TILES):
             tile, tile_count = tiles[tile_count], tile_count + 1
             query = _fill_tile(decoder, head, tile, query)

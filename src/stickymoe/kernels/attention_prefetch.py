@@ -7,11 +7,12 @@ See journal/decode-attention.md.
 
 import numpy as np
 
-from stickymoe.kernels.attention_tile import GROUP_SCORES
+from stickymoe.kernels.attention_tile import TILE_SCORES
 from stickymoe.kernels.kv_blocks import get_head_bytes, get_key_group_bytes
 from stickymoe.kernels.kv_layout import (
     BLOCK_GROUPS,
     BLOCK_SIZE,
+    GROUP_SIZE,
     VALUE_GROUP_BYTES,
     VALUE_LANES,
 )
@@ -31,8 +32,9 @@ SEGMENT_BYTES = VALUE_GROUP_BYTES
 LEAD_SEGMENTS = 32
 # A CPU may drop prefetches, so each is repeated this many segments later.
 _REPEAT_SEGMENTS = 12
-_LEAD_SCORES = 12 * GROUP_SCORES
-_GROUP_SCORE_BYTES = 2 * GROUP_SCORES
+# Scores are usually in L2, so they need a shorter lead.
+_SCORE_LEAD_GROUPS = 4
+_TILE_SCORE_BYTES = 2 * TILE_SCORES
 
 _FRACTION_BITS = 16
 
@@ -41,7 +43,7 @@ Successor = tuple[Pointer[np.uint8], Pointer[np.int32], int]
 
 
 @inline_kernel
-def _prefetch_segments(segments: Pointer[np.int64], cursor: int, step: int) -> int:
+def advance_stream(segments: Pointer[np.int64], cursor: int, step: int) -> int:
     """Prefetch the segments that end within `step` of `cursor`, and return the new cursor."""
     index = cursor >> _FRACTION_BITS
     cursor += step
@@ -54,15 +56,10 @@ def _prefetch_segments(segments: Pointer[np.int64], cursor: int, step: int) -> i
 
 
 @inline_kernel
-def advance_stream(
-    segments: Pointer[np.int64], cursor: int, step: int, scores: Pointer[np.int16]
-) -> int:
-    """Prefetch for a tile's group at `scores`, and return the new cursor."""
-    if step == 0:
-        return cursor
-    if step >> _FRACTION_BITS:  # A stream of a segment or more per group may evict the scores.
-        prefetch_bytes(scores + _LEAD_SCORES, _GROUP_SCORE_BYTES)
-    return _prefetch_segments(segments, cursor, step)
+def prefetch_scores(scores: Pointer[np.int16], log_scales: Pointer[np.int16]) -> None:
+    """Prefetch a later group than the one at `scores` and `log_scales`."""
+    prefetch_bytes(scores + _SCORE_LEAD_GROUPS * TILE_SCORES, _TILE_SCORE_BYTES)
+    prefetch_bytes(log_scales + _SCORE_LEAD_GROUPS * GROUP_SIZE, 1)
 
 
 @inline_kernel
@@ -122,7 +119,7 @@ def start_stream(
     if next_count:
         _list_head_segments(head, head_dim, pool, block_table, min(next_count, LEAD_SEGMENTS))
     if prefetcher.cursor == 0:
-        _prefetch_segments(prefetcher.segments, prefetcher.cursor, lead)
+        advance_stream(prefetcher.segments, prefetcher.cursor, lead)
     prefetcher.cursor = lead
     step_per_byte = (group_count << _FRACTION_BITS) / (read_group_count * SEGMENT_BYTES)
     prefetcher.key_step = int(step_per_byte * get_key_group_bytes(head_dim))

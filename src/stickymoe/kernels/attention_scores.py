@@ -10,9 +10,8 @@ value, which is not narrow and so repeats the pass.
 
 import numpy as np
 
-from stickymoe.kernels.attention_prefetch import advance_stream
+from stickymoe.kernels.attention_prefetch import advance_stream, prefetch_scores
 from stickymoe.kernels.attention_tile import (
-    GROUP_SCORES,
     MASKED_SCORE,
     READER_COUNT,
     READER_GROUPS,
@@ -125,7 +124,8 @@ def _find_score_shifts(head: KvHead, tile: AttentionTile, head_dim: int) -> None
 def _store_scores(
     head: KvHead, tile: AttentionTile, head_dim: int, groups: range, is_shifted: bool
 ) -> None:
-    target, queries, keys = tile.scores + groups.start * GROUP_SCORES, tile.factors, head.pool
+    target, queries, keys = tile.scores + groups.start * TILE_SCORES, tile.factors, head.pool
+    log_target = head.log_scales + groups.start * GROUP_SIZE
     segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
     step = 0 if is_shifted else head.prefetcher.key_step
     first_masked_group = tile.first_masked_group
@@ -135,7 +135,8 @@ def _store_scores(
     for group in groups:
         if group % BLOCK_GROUPS == 0:
             keys = get_block_head(head, group)
-        cursor = advance_stream(segments, cursor, step, target)
+        prefetch_scores(target, log_target)
+        cursor = advance_stream(segments, cursor, step)
         float_scores = _score_group(keys, queries, head_dim, offsets, scales)
         keys += get_key_group_bytes(head_dim)
         if is_shifted:
@@ -146,10 +147,10 @@ def _store_scores(
         if group >= first_masked_group:
             slots = get_lane_indices(np.int16, GROUP_SIZE) + group * GROUP_SIZE
             scores = _mask_scores(tile, slots, _get_last_readers(head, group), scores, MASKED_SCORE)
-            log_scales = select_lanes(log_scales, slots <= tile.last_slot, 0)
+            log_scales = select_lanes(log_scales, slots <= head.last_slot, 0)
         store_tile(target, GROUP_SIZE, scores)
-        store_vector(target + TILE_SCORES, log_scales)
-        target += GROUP_SCORES
+        store_vector(log_target, log_scales)
+        target, log_target = target + TILE_SCORES, log_target + GROUP_SIZE
         minima = select_min(minima, scores)
         scaled_minima = select_min(scaled_minima, subtract_saturating(scores, log_scales))
     head.prefetcher.cursor = cursor

@@ -16,9 +16,8 @@ TILE_QUERIES = 4
 # Up to this many tiles share one read of a KV head from memory.
 MAX_TILES = 4
 
-# Per group, `tile.scores` has one row for each query and then one of value log scales.
+# Per group, `tile.scores` has one row for each query.
 TILE_SCORES = TILE_QUERIES * GROUP_SIZE
-GROUP_SCORES = TILE_SCORES + GROUP_SIZE
 
 # A negated score that has weight 0.
 MASKED_SCORE = np.int16(2**15 - 1)

@@ -33,8 +33,8 @@ from stickymoe.kernels.tile_memory import CACHE_LINE_BYTES
 # A query has four int32 partial sums for each of 16 channels.
 SUM_LANES = 4 * VALUE_LANES
 
-# A channel's int16 products then fit one int32: 16 * 32 * 32767 * 127 < 2**31.
-MAX_SUM_GROUPS = 64 if LOWERING == "vnni" else 16
+# A channel's products then fit one int32: 1024 * 32 * 255 * 127 or 16 * 32 * 32767 * 127 < 2**31.
+MAX_SUM_GROUPS = 1024 if LOWERING == "vnni" else 16
 
 _WORDS = ir.VectorType(INT32, LANES)
 _ROW_BYTES = 2 * GROUP_SIZE

@@ -89,6 +89,9 @@ class KvHead(Struct):
     # last slot that sees it. See `attention_tile`.
     first_branch_group: int
     last_readers: Pointer[np.int16]
+    # The value log scales, which the score pass copies for the value pass. 0 after `last_slot`.
+    log_scales: Pointer[np.int16]
+    last_slot: int
 
 
 class AttentionTile(Struct):
@@ -98,7 +101,6 @@ class AttentionTile(Struct):
     slots: Pointer[np.int16]
     output_indices: Pointer[np.int32]
     first_masked_group: int
-    last_slot: int
     group_count: int
     factor_scratch: Pointer[np.uint8]
     factors: Pointer[np.int32]
@@ -108,6 +110,7 @@ class AttentionTile(Struct):
     # One row per query of minima: of its scores, then of those minus the log scales.
     minima: Pointer[np.int16]
     denominators: Pointer[np.int32]
+    partial_sums: Pointer[np.int32]  # Of `add_weighted_values`, not yet in `numerators`.
     numerators: Pointer[np.int64]
 
 

@@ -11,8 +11,8 @@ import msgspec
 import numpy as np
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
+from stickymoe.kernels.memory import map_anonymous_pages
 from stickymoe.kv_cache.block_mask import zero_block_tails
-from stickymoe.kv_cache.direct_io import map_anonymous_pages
 from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.entry import (
     CacheEntry,

@@ -27,13 +27,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION, get_block_bytes
+from stickymoe.kernels.memory import map_anonymous_pages
 from stickymoe.kv_cache.block_mask import compute_byte_positions
 from stickymoe.kv_cache.checksums import compute_checksum
 from stickymoe.kv_cache.direct_io import (
     ALIGNMENT_BYTES,
     MAX_BUFFERS_PER_CALL,
     allocate_aligned_bytes,
-    map_anonymous_pages,
 )
 from stickymoe.kv_cache.disk_jobs import (
     DELETE_FILES,
