@@ -96,9 +96,12 @@ class Engine:
             self.segment_client.list_peers if config.topology.policies.parallel_prefill else list
         )
         planner = PrefillPlanner(
-            model.config, self._get_prefill_node, list_peers, self.segment_client.notify_peers
+            model.config,
+            self._get_prefill_node,
+            list_peers,
+            lambda duration_s: self.segment_server.notify_clients(duration_s),
         )
-        SegmentServer(
+        self.segment_server: SegmentServer = SegmentServer(
             transport,
             self._executor,
             planner,

@@ -182,8 +182,6 @@ async def test_a_peer_with_a_backlog_gets_no_segment(tmp_path, monkeypatch, is_a
     async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, other):
         client, planner = home.engine.segment_client, peer.engine._reservations.planner
         plan = dataclasses.replace(planner.plan_range(0, 30_000, False), duration_s=600)
-        if is_announced:
-            await peer.engine.segment_client.refresh_offers()
         planner.start_plan(plan)
         if not is_announced:
             await client.refresh_offers()
@@ -196,16 +194,13 @@ async def test_a_peer_with_a_backlog_gets_no_segment(tmp_path, monkeypatch, is_a
 
 async def test_a_short_backlog_lowers_a_peers_speed(tmp_path, monkeypatch):
     async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, *_):
-        clients = home.engine.segment_client, peer.engine.segment_client
-        monkeypatch.setattr(clients[0], "_refresh_s", math.inf)
-        await clients[1].refresh_offers()
-        speeds = {node.name: node.speed for node in clients[0].list_peers()}
-        clients[1].notify_peers(59)
+        client = home.engine.segment_client
+        monkeypatch.setattr(client, "_refresh_s", math.inf)
+        speeds = {node.name: node.speed for node in client.list_peers()}
+        peer.engine.segment_server.notify_clients(59)
 
         def list_slowed_peers():
-            return [
-                node.name for node in clients[0].list_peers() if node.speed < speeds[node.name] / 2
-            ]
+            return [node.name for node in client.list_peers() if node.speed < speeds[node.name] / 2]
 
         await wait_until(lambda: list_slowed_peers() == [peer.name])
 

@@ -13,7 +13,6 @@ from stickymoe.engine.load_control.prefill_split import PrefillNode, Segment
 from stickymoe.engine.parallel_prefill.messages import (
     COMPUTE_SEGMENT,
     GET_OFFER,
-    MAX_DURATION_S,
     NOTIFY_PREFILL,
     SEGMENT_TIMEOUT_S,
     STREAM_ID_BITS,
@@ -37,7 +36,6 @@ logger = logging.getLogger(__name__)
 _REFRESH_INTERVAL_S = 4.0
 _MAX_PEER_COUNT = 6
 _LINK_EFFICIENCY = 0.8
-_MIN_NOTICE_S = 0.05
 _HALF_SPEED_BACKLOG_S = 0.06
 _MAX_BACKLOG_S = 0.25
 """A peer with more would refuse a segment, or start it too late. Then all segments are lost."""
@@ -83,13 +81,6 @@ class SegmentClient:
         peers = await asyncio.gather(*(self._request_offer(*node) for node in nodes))
         self._peers = {peer.name: peer for peer in peers if peer}
 
-    def notify_peers(self, duration_s: float) -> None:
-        """Tell the near nodes that this one is busy with a prefill for `duration_s`."""
-        if duration_s >= _MIN_NOTICE_S:
-            notice = PrefillNotice(min(duration_s, MAX_DURATION_S))
-            for node in self._peers:
-                self._transport.send_notification(node, NOTIFY_PREFILL, notice)
-
     async def compute_segments(
         self, sequence: RunningSequence, plan: PrefillPlan, cache_key: str
     ) -> bool:
@@ -112,9 +103,11 @@ class SegmentClient:
                 if segment.end_position > sequence.kv_lengths[-1]
             ]:
                 futures: list[asyncio.Future[None]] = [sequence.first_update, *awaited]
-                if any(future.done() for future in futures) or not await wait_while_progressing(
-                    sequence, futures, SEGMENT_TIMEOUT_S + plan.layer_timeout_s
-                ):
+                if any(future.done() for future in futures):
+                    break
+                timeout_s = SEGMENT_TIMEOUT_S + plan.layer_timeout_s
+                if not await wait_while_progressing(sequence, futures, timeout_s):
+                    logger.info("prefill segments timed out", extra={"timeout_s": timeout_s})
                     break
             if sequence.kv_lengths[-1] >= plan.segments[-1].end_position:
                 # Tokens are streamed meanwhile. The KV has another connection, and may be faster.
@@ -146,6 +139,8 @@ class SegmentClient:
         try:
             offer = await self._transport.call(node, GET_OFFER, None, SEGMENT_TIMEOUT_S)
         except ServiceError:
+            return None
+        if offer.backlog_s >= _MAX_BACKLOG_S:  # Beside decode, it lasts longer than estimated.
             return None
         self._busy_until_s[node] = time.monotonic() + offer.backlog_s
         site = self._transport.config.get_node(node).site

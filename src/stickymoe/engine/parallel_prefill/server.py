@@ -1,6 +1,7 @@
 """A peer's side of parallel prefill: computes a segment in a temporary KV lease."""
 
 import asyncio
+import time
 import uuid
 from collections.abc import Callable
 
@@ -13,7 +14,10 @@ from stickymoe.engine.load_control.prefill_split import PrefillNode
 from stickymoe.engine.parallel_prefill.messages import (
     COMPUTE_SEGMENT,
     GET_OFFER,
+    MAX_DURATION_S,
+    NOTIFY_PREFILL,
     SEGMENT_TIMEOUT_S,
+    PrefillNotice,
     PrefillOffer,
     SegmentProgress,
     SegmentRequest,
@@ -28,6 +32,9 @@ from stickymoe.model.sampling import SamplingParams
 from stickymoe.transport.rpc.methods import ItemCallback
 from stickymoe.transport.transport import Transport
 
+_MIN_NOTICE_S = 0.05
+_SUBSCRIPTION_S = 60.0
+
 
 class SegmentServer:
     def __init__(
@@ -40,6 +47,8 @@ class SegmentServer:
         is_available: Callable[[], bool],
         list_sites: Callable[[int], tuple[str, ...]],
     ) -> None:
+        self._transport = transport
+        self._subscription_ends_s: dict[str, float] = {}
         self._executor = executor
         self._planner = planner
         self._kv_cache = kv_cache
@@ -48,6 +57,14 @@ class SegmentServer:
         self._list_sites = list_sites
         transport.register(GET_OFFER, self._get_offer)
         transport.register_stream(COMPUTE_SEGMENT, self._compute_segment)
+
+    def notify_clients(self, duration_s: float) -> None:
+        """Tell the nodes that hold an offer that this one has started a prefill of `duration_s`."""
+        if duration_s >= _MIN_NOTICE_S:
+            notice, now_s = PrefillNotice(min(duration_s, MAX_DURATION_S)), time.monotonic()
+            for node, end_s in self._subscription_ends_s.items():
+                if now_s < end_s:
+                    self._transport.send_notification(node, NOTIFY_PREFILL, notice)
 
     def _check_availability(self) -> None:
         if not self._is_available():
@@ -61,7 +78,8 @@ class SegmentServer:
         if request.prefix.token_count >= max(request.start_position, 1):
             raise InvalidRequestError(f"the prefix reaches position {request.start_position}")
 
-    async def _get_offer(self, _peer: str, _request: None) -> PrefillOffer:
+    async def _get_offer(self, peer: str, _request: None) -> PrefillOffer:
+        self._subscription_ends_s[peer] = time.monotonic() + _SUBSCRIPTION_S
         self._check_availability()
         node = self._get_local_node()
         backlog_s = self._planner.get_backlog_s(*PrefillClass)
