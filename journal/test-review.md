@@ -135,3 +135,18 @@ The procedures' clients avoid a node whose `/health` fails, so "no failed turn" 
 - **As strict:** `abandoned_turns_escape_slo_metrics`, whose longer prompt only restores its precondition, which it asserts. So are the scripts that follow format 3 or `recover`.
 - **Stricter:** the five searches for deleted text, which must first find it. `unlinked_log_is_counted` fails if its search finds nothing.
 - Most were run at commits before tombstone expiry, the digests on disk, and the lower reserve for new keys (4/16 to 3/16). No test names that fraction. Run here at 96cbefb, once: `one_full_disk_tombstones`, which depends on it, passes. The others were not run again.
+
+# Second reading of two files, from 3673ff9 to 0cbcfc0
+
+A model that wrote neither change read `test_shared_keys.py` and `test_broken_streams.py`. The verdicts are model-labelled. **Neither file is weaker.**
+
+| Test | Before | Now | Verdict |
+| --- | --- | --- | --- |
+| A deletion beside a former home's delayed append | The deletion waited for the append. The other request could fail | The append comes after the deletion, with the home's purge disabled. Its stream must end with "deleted", and the other request must be saved | Stricter |
+| An unreachable former home | The deletion was refused | It succeeds. After the partition the home saves nothing and keeps no cache | Stricter, as is the promise |
+| An erasure beside another request's running turn | Refused until that turn was saved | It succeeds, spares that turn and is repeated after its save. A deletion has the same case | Stricter |
+| `test_deleted_id_of_a_stopped_request_is_never_saved` | A request without `user` | Part of three tests, each with a `user` | The same assertion. The case without `user` is gone from the suite. Run here once: it passes |
+| A deleted request leaves its key to another | An expected failure | Passes, and the new dialogue is continued and checked | Stricter |
+| `test_no_text_is_missing_repeated_or_wrong` | A follower resumed after a token count | After the count and the request's tag | As strict: the seeds, the fault and the assertions are unchanged, and a `turn_conflict` would fail it. It computes the id, so only `test_turn_control.py` checks the one that a node sends |
+
+Run here once, with a log whose `append` ignores revocations: the first two tests fail, so they reach the rule that they name.
