@@ -79,11 +79,14 @@ def serve_node(
     lock = ExitStack()
     lock.enter_context(lock_directory(config.data_dir))
     atexit.register(lock.close)  # Runs after the last thread that may write there has ended.
+    gc.disable()  # Collections would take a fifth of the time of these imports, and free little.
     import uvloop
 
     from stickymoe.cluster.preflight import check_ports
     from stickymoe.node import run_node
 
+    gc.freeze()
+    gc.enable()
     check_ports([config.bind_address])
     if entry_processes is None:
         entry_processes = config.site.cores_per_node // CORES_PER_ENTRY_PROCESS

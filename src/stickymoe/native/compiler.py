@@ -22,6 +22,7 @@ from typing import Any, TypeVar, cast
 import llvmlite
 import numba
 from numba.core import caching, compiler, serialize
+from numba.core.runtime import rtsys
 
 from stickymoe.native.cache_files import get_cache_directory, read_cache_file, write_cache_file
 
@@ -95,7 +96,7 @@ class _KernelCache(caching.NullCache):  # type: ignore[misc]
         self._name = f"{function.__module__}.{function.__qualname__}"
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
-        target_context.refresh()
+        rtsys.initialize(target_context)  # Numba's `refresh` also imports all that it can compile.
         content = read_cache_file(self._get_path(signature, target_context.codegen()))
         if content is None:
             return None
