@@ -9,6 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from stickymoe.errors import UnavailableError
+from stickymoe.timeouts import LogTimeouts
 from stickymoe.turn_log import disk_thread
 from stickymoe.turn_log.core.records import PURGED_HEAD
 from stickymoe.turn_log.job_queue import MAX_BATCH_JOBS, MAX_QUEUED_JOBS, JobKind
@@ -82,14 +83,14 @@ async def test_stalled_disk_of_an_idle_node_is_reported_and_does_not_block_its_s
         await node.stop()
 
 
-async def test_pause_of_the_process_is_not_a_stall(monkeypatch, timeouts):
+async def test_pause_of_the_process_is_not_a_stall(timeouts):
     thread, resumed = disk_thread.DiskThread("test", timeouts.log), threading.Event()
     timeouts.log.disk_stall_s = SHORT_TIMEOUT_S
     call = asyncio.create_task(thread.run_function(resumed.wait))
     await asyncio.sleep(0)
     time.sleep(2 * SHORT_TIMEOUT_S)
     await asyncio.sleep(SHORT_TIMEOUT_S / 5)
-    monkeypatch.undo()
+    timeouts.log.disk_stall_s = LogTimeouts().disk_stall_s
     resumed.set()
 
     assert await call
