@@ -43,10 +43,34 @@ The map numbers *periods*. A tombstone names the period of its purge, and the ma
 | --- | --- |
 | An end user's list has a mark, "these ids are erased". | It holds only until the next expiry, like after a recovery. A quorum read of the map confirms that, since the reused id's shard may be one period ahead. Adding a reused id to the list again would race with the mark. |
 | KV caches rely on a watch, which finds no expired tombstone. | A node whose new map has expired its last known period drops all caches. |
-| A quarantined file may hold a deleted dialogue that no peer remembers. | Its keys are erased once its last period has expired, if it has the current cluster id and timeline. The first version compared only periods, and an independent check made it erase a minute-old turn of another history. A cluster that is rolled back as a whole keeps its timeline, so its abandoned turns are still erased, no sooner than `tombstone_days` later. Never erasing would instead keep deleted text at any node that returns late. |
+| A quarantined file may hold a deleted dialogue that no peer remembers. | Its keys are erased once its last period has expired, if it is of the [same history](#a-rollback-is-not-a-deletion). The first version compared only periods, and an independent check made it erase a minute-old turn of another cluster. |
+
+## A rollback is not a deletion
+
+A cluster that is rolled back keeps its cluster id and timeline. So a newer file's turns looked like deleted ones `tombstone_days` later, and their only copy was erased. A recovery deleted such a file too.
+
+| Option | Result |
+| --- | --- |
+| Never erase by age | Every node that returns late on an old disk keeps deleted text. |
+| Flag the keys that the voters lack while the tombstones still exist | It misses a file that returns later. |
+| Peers keep each node's chain of marks, which proves that a file is an ancestor | Exact, but it grows with the restarts, and a replaced peer breaks the chain. Not built. |
+| Record *cold starts* | Chosen. |
+
+A replica that catches up from a quorum of voters gets every saved turn. So a rollback needs a replica that begins to vote without one. That replica stores a new number, which spreads with the marks, and each period's end
+puts the highest in the map. No tombstone expires without such an end. A file whose map has the current number therefore holds only turns that the voters have or have deleted. Any other file stays, and `status` names it.
+
+Four races, each with three and five replicas, fail without one part: the record, its spreading to new disks, the recovery's rule, and the exemption of rolling restarts.
+
+A power failure of a whole quorum cannot be told from a rollback. So an old disk from before one, or from the same period, keeps deleted text until the operator deletes it, if it returns after the tombstones have expired.
+
+## Ids without a turn
+
+A first turn that is never saved leaves a promise, and perhaps revocations. Forgetting a promise is unsafe even if proposers drop old ballots: a reader repeats a half-accepted entry under its original ballot, so two such
+entries could both be decided. Retention therefore deletes such an id like an idle dialogue, once its last ballot is older than both `retention_days` and `tombstone_days`.
 
 ## What remains
 
 - A file that marks do not expose as old, and that returns between the reports and the decision with a tombstone that no other replica has, spreads that tombstone.
   The replicas that merge it are then stale, and a quorum of them needs `recover`. Nothing is erased.
-- Lists of end users, revocations of unsaved requests, and the promises of turns that were never saved do not expire.
+- Lists of end users do not expire. A bucket cannot be deleted in place: once its tombstone expires it reads as empty, and hides its descendants from an erasure.
+  A trie per month, whose survivors move forward, would work. It costs a quorum read per listed dialogue, and changes cursors, backups and the rebuild. Not built.

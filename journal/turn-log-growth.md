@@ -10,6 +10,16 @@
 | 1,000,000 | 12 | 0.18-0.23 | 39-51 | 19 | 0.4 | 0.44-0.46 |
 | 10,000,000 | 133 | 0.38-0.67 | 144-153 | 19 | 0.3-0.4 | 0.71-0.73 |
 
+The last row's append looks 60% slower, but the sizes were measured minutes apart. The benchmark now alternates them at every append, and counts the first write as part of the start. Three runs, on a busier machine:
+
+| Keys | Start after a crash, s | Memory, MiB | Append, median ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 100,000 | 0.26, 0.28, 0.30 | 16-17 | 1.51, 1.23, 1.16 | 13.4, 4.3, 13.6 |
+| 1,000,000 | 0.31, 0.33, 0.31 | 19 | 1.51, 1.26, 1.16 | 16.0, 4.6, 15.2 |
+| 10,000,000 | 0.57, 0.53, 0.50 | 19 | 1.52, 1.26, 1.19 | 17.2, 5.5, 13.9 |
+
+An append makes 8, 9 and 12 reads and 23, 24 and 25 writes. The files were in the page cache.
+
 Memory held a hash of each key, which proves that a damaged index hides none, and a digest per 64 keys, which keeps catch-up short. A clean stop saved them in a cache, and a crash lost them.
 At 1,730 new keys per second on 172 nodes, a node gains 130 million keys in 30 days. Both are now tables, and the start cache is gone.
 
