@@ -134,7 +134,7 @@ class Simulation:
         waits_s = [self._now_s - item.refusal_s for item in waiting if item.refusal_s is not None]
         copied_bits = counts["copied tokens"] * KV_BITS_PER_TOKEN
         return results | {
-            "last good/s": 172 * counts["last good"] / LAST_PERIOD_S / node_count,
+            "last minute's good turns per node": counts["last good"] / node_count,
             "copy Mbit/s": copied_bits / arguments.duration_s / node_count / 1e6,
             "pass p50": 1000 * np.median(self._passes_s),
             "wait p90": np.percentile([0, *self._waits_s, *waits_s], 90),
@@ -428,11 +428,12 @@ class Simulation:
 
 
 def run_simulation(arguments, policy, seed):
-    modules = mirrors, moves, selection, admission, compute_load, standby, simulated_machines
+    modules = mirrors, selection, moves, admission, compute_load, standby, simulated_machines
     for name, value in (item.split("=") for item in policy.split("+") if item != "default"):
-        for module in modules:
-            if hasattr(module, name):
-                setattr(module, name, float(value))
+        if not (owners := [module for module in modules if hasattr(module, name)]):
+            raise ValueError(f"no policy has the constant {name}")
+        for module in owners:
+            setattr(module, name, type(getattr(module, name))(value))
     return Simulation(arguments, seed).run()
 
 
