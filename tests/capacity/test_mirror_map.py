@@ -88,7 +88,7 @@ def test_a_single_node_or_one_without_a_disk_has_no_mirror(fields):
         ({"is_overloaded": True}, {}, 0, 1),
         ({"is_overloaded": True, "saturation": 1.01}, {"saturation": 0.99}, 0, 0),
         ({"is_draining": True}, {}, 0, 1),
-        ({"saturation": 1.05}, {"saturation": 0.94}, 0, 0),
+        ({"saturation": 1.02}, {"saturation": 0.94}, 0, 0),
         ({"saturation": 1.3}, {"saturation": 0.94}, 0, 1),
     ],
 )

@@ -23,7 +23,7 @@ SAME_ZONE_COST_MS, SAME_SITE_COST_MS = 15.0, 50.0
 """Such nodes share their bursts, their expert servers and their failures."""
 # The share of a home's turns that go to their mirrors rises from 0 to 1 between these differences
 # in saturation. Reports are seconds old, so a single threshold would overshoot.
-MIN_SWITCH_GAIN, MAX_SWITCH_GAIN = 0.03, 0.18
+MIN_SWITCH_GAIN, MAX_SWITCH_GAIN = 0.03, 0.12
 SATURATION_PER_RTT_MS = 0.006
 """A far home delays the first token as a longer pass does, and its tokens share fewer frames."""
 
