@@ -169,11 +169,13 @@ def main():
     parser.add_argument("--topology", type=Path, default=DEFAULT_TOPOLOGY_PATH)
     parser.add_argument("--paths", nargs="+", choices=PATHS, default=list(PATHS))
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--base-port", type=int, help="default: any free")
     arguments = parser.parse_args()
     topology, timings, dialogues = load_topology(arguments.topology), Timings(), []
     interrupt_on_stop_signals()
     for _ in range(arguments.rounds):
-        with open_temporary_cluster(topology, find_free_base_port(topology)) as cluster:
+        base_port = arguments.base_port or find_free_base_port(topology)
+        with open_temporary_cluster(topology, base_port) as cluster:
             with timings.measure_time(f"start-up of {len(cluster.nodes)} nodes"):
                 cluster.start_cluster()
             dialogues += asyncio.run(measure_paths(cluster, arguments.paths, timings))
