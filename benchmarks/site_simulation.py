@@ -52,6 +52,8 @@ class Dialogue:
     turn_index: int
     context_tokens: float
     mirrored_tokens: float = 0.0
+    is_mirrored: bool = False
+    """As its entry site assumes. The copy may have been evicted."""
     home: int = -1
     demand: Demand | None = None
     """Of its running turn."""
@@ -308,10 +310,14 @@ class Simulation:
         if home not in reports:
             return self._replace_lost_home(dialogue, mirror)
         delay_s, has_mirror = 0.0, dialogue.mirrored_tokens == dialogue.context_tokens
-        if mirror and mirrors.prefers_mirror(
-            turn_key, reports[home], reports[mirror], rtts_ms[mirror] - rtts_ms[home]
+        is_slow = reports[home].saturation > moves.MIN_FETCH_SATURATION
+        if (
+            mirror
+            and (dialogue.is_mirrored or is_slow)
+            and mirrors.prefers_mirror(
+                turn_key, reports[home], reports[mirror], rtts_ms[mirror] - rtts_ms[home]
+            )
         ):
-            is_slow = reports[home].saturation > moves.MIN_FETCH_SATURATION
             may_fetch = is_slow and reports[mirror].has_room
             if (has_mirror or may_fetch) and self._try_home(dialogue, mirror):
                 return self._finish_switch(dialogue, dialogue.mirrored_tokens)
@@ -381,7 +387,10 @@ class Simulation:
             dialogue.mirrored_tokens = 0
         reports = [self._reports.get(node) for node in (home, mirror)]
         is_long = dialogue.context_tokens > standby.MAX_REBUILD_TOKENS
-        if all(reports) and (is_long or mirrors.is_short_cache_mirrored(*reports)):
+        dialogue.is_mirrored = all(reports) and (
+            is_long or mirrors.is_short_cache_mirrored(*reports)
+        )
+        if dialogue.is_mirrored:
             missing_tokens = dialogue.context_tokens - dialogue.mirrored_tokens
             self._charge_copy(dialogue.home, int(mirror[1:]), missing_tokens)
             dialogue.mirrored_tokens = dialogue.context_tokens

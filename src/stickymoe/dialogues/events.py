@@ -34,6 +34,8 @@ class Saved(msgspec.Struct, frozen=True, array_like=True, tag=3):
     attempt_id: int = 0
     """Of the request that ran it."""
     trace: TurnTrace | None = None
+    is_mirrored: bool = True
+    """False if the home has not sent this turn's KV to the dialogue's mirror."""
 
 
 TurnEvent = KeepAlive | Tokens

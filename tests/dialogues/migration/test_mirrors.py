@@ -71,6 +71,20 @@ async def test_busy_nodes_mirror_only_long_caches(cluster, monkeypatch):
     await wait_until(lambda: mirror.caches.count_tokens(KEY) > 3000)
 
 
+async def test_no_turn_is_offered_to_a_mirror_that_did_not_get_the_last_one(cluster, monkeypatch):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    (sibling,) = (node for node in cluster.nodes if node.site == other.site and node is not other)
+    monkeypatch.setattr(home.dialogues.balancer, "mirrors_short_caches", lambda _mirror: False)
+    await other.put_turn("a", 1)
+    await wait_until(lambda: not sibling.dialogues._hints.is_mirrored(KEY))
+    await set_token_gap(cluster, home, 0.1)
+    await sibling.put_turn("a", 2)
+    assert not mirror.dialogues.get_turn_counts()["offered_turns"]
+    await set_token_gap(cluster, home, 0.15)
+    assert (await sibling.put_turn("a", 3)).usage.cached_tokens > 1000
+    assert count_requests(home, mirror) == [3, 1]
+
+
 async def test_a_node_reports_the_turns_that_enter_at_it(cluster):
     home, _, other = await start_mirrored_dialogue(cluster)
     await other.put_turn("a", 1)

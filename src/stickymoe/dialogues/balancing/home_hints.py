@@ -5,6 +5,7 @@ A load balancer sends a client's turns to any node of a site, so a site's nodes 
 
 import asyncio
 from collections import defaultdict
+from typing import NamedTuple
 
 from stickymoe.lru import LruCache
 from stickymoe.ticks import get_aligned_delay_s
@@ -15,8 +16,14 @@ HINT_CAPACITY = 50_000
 SHARE_INTERVAL_S = 1.0
 MAX_HINTS_PER_MESSAGE = 64
 
-SHARE_HINTS: Method[list[tuple[str, str]], None] = Method(
-    "dialogues.share_hints", list[tuple[str, str]], type(None)
+
+class _Hint(NamedTuple):
+    home: str
+    is_mirrored: bool = True
+
+
+SHARE_HINTS: Method[list[tuple[str, _Hint]], None] = Method(
+    "dialogues.share_hints", list[tuple[str, _Hint]], type(None)
 )
 
 
@@ -24,20 +31,26 @@ class HomeHints:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._config = transport.config
-        self._homes = LruCache[str](HINT_CAPACITY)
+        self._hints = LruCache[_Hint](HINT_CAPACITY)
         self._entry_sites = LruCache[str](HINT_CAPACITY)
         self._site_names = {site.name for site in self._config.topology.sites}
-        self._unsent_hints = defaultdict[str, dict[str, str]](dict)
+        self._unsent_hints = defaultdict[str, dict[str, _Hint]](dict)
         transport.register_notification(SHARE_HINTS, self._receive_hints)
 
     def get_home(self, key: str) -> str | None:
-        return self._homes.get(key)
+        hint = self._hints.get(key)
+        return None if hint is None else hint.home
 
-    def record_home(self, key: str, home: str) -> None:
+    def is_mirrored(self, key: str) -> bool:
+        """Return False only if the mirror is known to lack the last turn."""
+        hint = self._hints.get(key)
+        return hint is None or hint.is_mirrored
+
+    def record_home(self, key: str, home: str, is_mirrored: bool) -> None:
         """At the entry node, after a turn."""
-        if self._homes.get(key) != home:
-            self._unsent_hints[self._config.address.site][key] = home
-            self._homes.put(key, home)
+        if self._hints.get(key) != (hint := _Hint(home, is_mirrored)):
+            self._unsent_hints[self._config.address.site][key] = hint
+            self._hints.put(key, hint)
 
     def record_entry_site(self, key: str, site: str) -> None:
         """At the home, for `announce_move`."""
@@ -50,24 +63,24 @@ class HomeHints:
 
     def announce_move(self, key: str, home: str) -> None:
         """At the former home: tell the site at which the dialogue's last turn entered."""
-        self._homes.put(key, home)
+        self._hints.put(key, hint := _Hint(home))
         if site := self._entry_sites.get(key):
-            self._unsent_hints[site][key] = home
+            self._unsent_hints[site][key] = hint
 
     async def share_periodically(self) -> None:
         while True:
             await asyncio.sleep(get_aligned_delay_s(SHARE_INTERVAL_S))
             while self._unsent_hints:
-                site, homes = self._unsent_hints.popitem()
-                self._send_hints(site, list(homes.items()))
+                site, hints = self._unsent_hints.popitem()
+                self._send_hints(site, list(hints.items()))
 
-    def _send_hints(self, site: str, hints: list[tuple[str, str]]) -> None:
+    def _send_hints(self, site: str, hints: list[tuple[str, _Hint]]) -> None:
         for node in self._config.nodes:
             if node.site == site and node.name != self._config.name:
                 for start in range(0, len(hints), MAX_HINTS_PER_MESSAGE):
                     batch = hints[start : start + MAX_HINTS_PER_MESSAGE]
                     self._transport.send_notification(node.name, SHARE_HINTS, batch)
 
-    def _receive_hints(self, _peer: str, hints: list[tuple[str, str]]) -> None:
-        for key, home in hints:
-            self._homes.put(key, home)
+    def _receive_hints(self, _peer: str, hints: list[tuple[str, _Hint]]) -> None:
+        for key, hint in hints:
+            self._hints.put(key, hint)

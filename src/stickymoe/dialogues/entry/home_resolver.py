@@ -74,7 +74,7 @@ class HomeResolver:
     def record_route(self, route: RoutedTurn) -> None:
         self._balancer.record_entered_turn()
         for key in route.hint_keys:
-            self._site_hints.record_home(key, route.home)
+            self._site_hints.record_home(key, route.home, route.is_mirrored)
         self.counters["local_turns" if route.home == self._node_name else "relayed_turns"] += 1
         if route.has_replaced_home:
             self.counters["fallback_turns" if route.was_refused else "mirror_turns"] += 1
@@ -109,12 +109,10 @@ class HomeResolver:
             replaced_home=None,
             may_fetch_cache=False,
         )
-        if (
-            hint
-            and call.index
-            and (route := self._route_to_mirror(call, hint, call.key, call.index, is_first_attempt))
-        ):
-            return route
+        if hint and call.index:
+            may_switch = is_first_attempt and self._can_mirror_serve(call.key, hint)
+            if route := self._route_to_mirror(call, hint, call.key, call.index, may_switch):
+                return route
         if hint is not None and balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
         call = replace(call, is_new_dialogue=call.index == 0 and hint is None)
@@ -122,16 +120,20 @@ class HomeResolver:
             return balancer.select_home(call.key, call.index, call.excluded_nodes), call
         call = self._exclude_if_unavailable(call, home)
         hinted_call = replace(call, history_hint=kind)
-        turn = history.placement.mirror_key, len(history.digests)
-        if history.digests and (
-            route := self._route_to_mirror(hinted_call, home, *turn, is_first_attempt)
-        ):
-            return route
+        if history.digests:
+            turn = history.placement.mirror_key, len(history.digests)
+            may_switch = is_first_attempt and self._can_mirror_serve(history.digests[-1], home)
+            if route := self._route_to_mirror(hinted_call, home, *turn, may_switch):
+                return route
         if balancer.can_follow_hint(home, call.excluded_nodes):
             return home, hinted_call
         # A lost home's conversations scatter, as the later turns of its dialogues do.
         is_displaced = home in failed_nodes or not balancer.is_available(home)
         return balancer.select_home(call.waiter_key, int(is_displaced), call.excluded_nodes), call
+
+    def _can_mirror_serve(self, hint_key: str, home: str) -> bool:
+        """A mirror without the last turn redirects the next one, unless it may fetch the cache."""
+        return self._site_hints.is_mirrored(hint_key) or self._balancer.is_too_slow(home)
 
     def _route_to_mirror(
         self, call: TurnCall, home: str, mirror_key: str, turn_index: int, may_switch: bool

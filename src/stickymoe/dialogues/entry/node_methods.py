@@ -46,6 +46,7 @@ class RoutedTurn(msgspec.Struct, frozen=True, array_like=True):
     hint_keys: list[str]
     has_replaced_home: bool
     was_refused: bool
+    is_mirrored: bool
 
 
 class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):

@@ -104,7 +104,7 @@ class TurnRouter:
                 failed_nodes.append(node)
                 outcome = Redirect(None)
             if isinstance(outcome, Saved):
-                self._record_route(call, node, outcome.complete.reply, refusal is not None)
+                self._record_route(call, node, outcome, refusal is not None)
                 return outcome
             if call.replaced_home is not None and outcome.home == call.replaced_home:
                 if refusal is not None:
@@ -114,13 +114,14 @@ class TurnRouter:
                 call = call.exclude_node(node)
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
 
-    def _record_route(self, call: TurnCall, node: str, reply: str, was_refused: bool) -> None:
+    def _record_route(self, call: TurnCall, node: str, saved: Saved, was_refused: bool) -> None:
         hint_keys: list[str] = [] if call.has_random_id else [call.key]
         # A call that may not start lacks the messages of its previous response.
         if call.origin.request_id and call.may_start:
-            history = HistoryHash().add_turn(call.turn_input.messages, reply)
+            history = HistoryHash().add_turn(call.turn_input.messages, saved.complete.reply)
             hint_keys.append(history.compute_digest(call.key, call.origin))
-        route = RoutedTurn(node, hint_keys, call.replaced_home is not None, was_refused)
+        has_replaced_home = call.replaced_home is not None
+        route = RoutedTurn(node, hint_keys, has_replaced_home, was_refused, saved.is_mirrored)
         self._node.send_notification(RECORD_ROUTE, route)
 
     async def _select_fallback(

@@ -311,15 +311,17 @@ class Home(HomeState):
             call.key, len(turn.request.prompt_token_ids), prefix=turn.request.shared_prefix
         )
         await self.saver.stream_and_save(turn, view, history)
+        is_mirrored = False
         if view.payloads:
             self._retain_view(call.key, view)
             digest = self.add_checkpoint(call.key, view)
             self.hints.announce_home(digest, is_lookup_likely=bool(call.origin.request_id))
-            self._standby.update_copies(call.key, count_context_tokens(view.payloads))
+            is_mirrored = self._standby.update_copies(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)
         assert saved is not None
         if not call.origin.request_id:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
             self._caches.set_history(call.key, len(view.payloads), self.codec.get_history(view))
-        return msgspec.structs.replace(saved, trace=turn.create_trace(self._node_name))
+        trace = turn.create_trace(self._node_name)
+        return msgspec.structs.replace(saved, trace=trace, is_mirrored=is_mirrored)

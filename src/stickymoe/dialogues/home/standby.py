@@ -72,8 +72,8 @@ class StandbyCaches:
         self._restore_tasks: dict[str, asyncio.Task[None]] = {}
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    def update_copies(self, key: DialogueKey, token_count: int) -> None:
-        """At the home, after a turn: extend the copies in the background, if that is due."""
+    def update_copies(self, key: DialogueKey, token_count: int) -> bool:
+        """After a turn: extend the due copies in the background. Return whether the mirror is."""
         remote_node = self._get_remote_node(Placement(key, key), token_count, self._config.name)
         if remote_node and not self._costs.is_copy_faster(remote_node, token_count):
             remote_node = None
@@ -84,6 +84,7 @@ class StandbyCaches:
             if (key, node) not in self._pending_token_counts:
                 self._tasks.spawn_task(self._repeat_until_copied(key, node))
             self._pending_token_counts[key, node] = token_count
+        return mirror is not None
 
     def has_whole_cache(self, key: DialogueKey, token_count: int) -> bool:
         """A cache lacks its last sampled token, and a few more if its reply was tokenized again."""
