@@ -11,7 +11,7 @@ import numpy as np
 
 from stickymoe.experts.exchange.channel import Channel, compact_queue, transfer_bytes
 from stickymoe.experts.exchange.state import NEVER_NS, WAKEUP_KEY, Exchange
-from stickymoe.native.atomic import acquire_lock, release_lock, try_acquire_lock
+from stickymoe.native.atomic import acquire_contended_lock, release_lock, try_acquire_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
 from stickymoe.native.libc import eventfd_read, eventfd_write, get_monotonic_ns, usleep
@@ -27,6 +27,8 @@ from stickymoe.native.poller import (
 
 _MIN_POLL_INTERVAL_NS = 60_000
 _SEND_RETRY_NS = 500_000
+_MAX_LOCK_SPIN_NS = 2_000_000
+"""Outlasts a preempted holder, since sleeping waiters wake one by one (journal/variants.md)."""
 
 
 @kernel
@@ -35,7 +37,7 @@ def lock_exchange(exchange: Exchange) -> None:
         exchange.now_ns = get_monotonic_ns()
     else:
         start_ns = get_monotonic_ns()
-        acquire_lock(exchange.lock)
+        acquire_contended_lock(exchange.lock, _MAX_LOCK_SPIN_NS)
         exchange.now_ns = get_monotonic_ns()
         exchange.statistics.contended_lock_acquisitions += 1
         exchange.statistics.lock_wait_ns += exchange.now_ns - start_ns
