@@ -3,7 +3,7 @@ import pytest
 from stickymoe.engine.load_control.costs import estimate_costs
 from stickymoe.engine.speculation.drafting import Drafter
 from stickymoe.engine.step_loop.prompt_merging import awaits_cohort
-from stickymoe.engine.step_loop.scheduler import precedes_requests
+from stickymoe.engine.step_loop.scheduler import _scale_slice_ns, precedes_requests
 from stickymoe.engine.step_loop.state import Batch, Scheduler, Sequence
 from stickymoe.experts.calls.dispatch import pop_local_request
 from stickymoe.experts.exchange.state import Calls, Exchange, ExpertBatch, Request
@@ -49,6 +49,15 @@ def test_only_a_cheap_first_pass_precedes_expert_calls(is_first, row_count, posi
     experts = ExpertBatch(calls=Calls(row_count=row_count), is_short_first_pass=is_first)
     batch = Batch(experts=experts, rows=create_rows([{"position": position}]))
     assert precedes_requests(scheduler, batch) == expected
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "fuses_stages", "expected_ns"),
+    [(2, True, 100), (6, True, 150), (32, True, 200), (32, False, 100)],
+)
+def test_slices_of_a_small_model_grow_with_the_workers(worker_count, fuses_stages, expected_ns):
+    scheduler = Scheduler(worker_count=worker_count, fuses_stages=fuses_stages)
+    assert _scale_slice_ns(scheduler, 100) == expected_ns
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,7 @@ from stickymoe.native.libc import copy_elements
 _SLICE_NS = 100_000
 """A peer's request waits for a running slice at each of its layers, so slices are short."""
 _MAX_DECODE_SLICE_NS = 280_000
+_SHORT_SLICE_WORKER_COUNT, _MAX_SLICE_FACTOR = 4, 2.0
 _PREFILL_TILE_ROWS = 8
 _DENSE_TILE_ROWS = 4
 _MAX_DENSE_TILE_COUNT = 16
@@ -137,6 +138,13 @@ def _count_head_groups(scheduler: Scheduler, batch: Batch) -> int:
 
 
 @kernel
+def _scale_slice_ns(scheduler: Scheduler, slice_ns: int) -> int:
+    """Many workers contend for the lock at each slice, and one of them is soon free anyway."""
+    factor = min(scheduler.worker_count / _SHORT_SLICE_WORKER_COUNT, _MAX_SLICE_FACTOR)
+    return int(slice_ns * max(factor * scheduler.fuses_stages, 1.0))
+
+
+@kernel
 def _get_slice_costs(scheduler: Scheduler, batch: Batch) -> tuple[int, float]:
     """Return the minimum time of a slice, and its attention time per position.
 
@@ -146,7 +154,7 @@ def _get_slice_costs(scheduler: Scheduler, batch: Batch) -> tuple[int, float]:
     group_count = _count_head_groups(scheduler, batch)
     if batch.experts.is_decode and scheduler.max_cohort_count == 1:
         return 1, scheduler.costs.decode_position_ns / group_count
-    return _SLICE_NS, scheduler.costs.prefill_position_ns / group_count
+    return _scale_slice_ns(scheduler, _SLICE_NS), scheduler.costs.prefill_position_ns / group_count
 
 
 @kernel
@@ -178,7 +186,7 @@ def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
     """
     min_slice_ns, position_ns = _get_slice_costs(scheduler, batch)
     share_ns = _count_unclaimed_positions(scheduler, batch) * position_ns / scheduler.worker_count
-    return min(max(int(share_ns), min_slice_ns), _MAX_DECODE_SLICE_NS)
+    return min(max(int(share_ns), min_slice_ns), _scale_slice_ns(scheduler, _MAX_DECODE_SLICE_NS))
 
 
 @kernel
