@@ -26,6 +26,11 @@ def test_many_cores_get_more_cohorts_only_once_four_are_half_full():
     assert counts == [4, 4, 6, 8]
 
 
+def test_each_further_cohort_replaces_an_urgent_one_except_the_last():
+    parameters = [choose_parameters(count, 0.07, 0.09, 8) for count in (200, 330, 700)]
+    assert [item.max_urgent_cohort_count for item in parameters] == [4, 2, 1]
+
+
 def test_cohorts_hold_every_sequence_with_its_drafts():
     for running_count in range(9, 2000):
         size, count, *_ = choose_parameters(running_count, 0.07, 0.09)
@@ -47,7 +52,7 @@ def test_home_that_holds_every_expert_forms_cohorts():
 
 @pytest.mark.parametrize("field", ["worker_utilization", "link_utilization"])
 @pytest.mark.parametrize(
-    ("utilization", "expected_counts"), [(0.1, (7, 4)), (0.7, (7, 4)), (0.8, (6, 2)), (0.9, (4, 0))]
+    ("utilization", "expected_counts"), [(0.1, (7, 1)), (0.7, (7, 1)), (0.8, (6, 1)), (0.9, (4, 0))]
 )
 def test_extra_cohorts_and_urgent_passes_end_near_saturation(field, utilization, expected_counts):
     headroom = compute_headroom(Sample(event_loop_utilization=1.0, **{field: utilization}))

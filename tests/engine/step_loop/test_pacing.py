@@ -161,3 +161,16 @@ def test_a_low_buffer_gets_an_urgent_pass_within_limits_that_spare_new_replies(
         released_length=length - 1, underflow_ns=(held_count - 1) * MEAN_RELEASE_GAP_NS
     )
     assert is_pass_urgent(scheduler, sequence, length) == expected
+
+
+@pytest.mark.parametrize(("length", "expected"), [(4, True), (5, False)])
+def test_a_node_with_one_urgent_cohort_exempts_fewer_starting_tokens(length, expected):
+    scheduler = create_scheduler()
+    scheduler.set_fields(
+        drafter=Drafter(pass_ns=2 * MEAN_RELEASE_GAP_NS),
+        max_cohort_count=8,
+        urgent_cohort_count=1,
+        max_urgent_cohort_count=1,
+        urgent_sequences=create_index_list(8),
+    )
+    assert is_pass_urgent(scheduler, Sequence(released_length=length - 1), length) == expected

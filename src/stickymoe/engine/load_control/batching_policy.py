@@ -59,22 +59,24 @@ def choose_batching(
     prompts join it, unless they can use its waits for remote experts.
 
     A small model's sequences travel in four cohorts. Once those are half full, there are up to
-    eight, one per core, while there is `headroom`. Where most layers are local, each further row
-    adds waits, so cohorts are smaller. Where those waits are long, sequences travel alone and share
-    socket writes.
+    eight, one per core, while there is `headroom`. Each further one replaces an urgent cohort,
+    except the last. Where most layers are local, each further row adds waits, so cohorts are
+    smaller. Where those waits are long, sequences travel alone and share socket writes.
     """
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
         has_waits = forecast is not None and forecast.token_gap_s > 0
         return BatchingParameters(MAX_BATCH_ROWS, 1, merges_prompts=not has_waits)
     if running_count <= _MAX_UNBATCHED_SEQUENCES:
         return BatchingParameters()
-    urgent_count = round(headroom * MAX_URGENT_COHORT_COUNT)
     extra_count = max(min(core_count, _MAX_COHORT_COUNT) - _MIN_COHORT_COUNT, 0)
     slot_count = _SIZE_MARGIN * running_count
     row_count = slot_count * monitor.rows_per_sequence
     cohort_count = min(
         max(round(row_count / _PREFERRED_MEAN_ROWS), _MIN_COHORT_COUNT),
         _MIN_COHORT_COUNT + round(headroom * extra_count),
+    )
+    urgent_count = round(
+        headroom * max(MAX_URGENT_COHORT_COUNT + _MIN_COHORT_COUNT - cohort_count, 1)
     )
     if forecast is not None and forecast.is_mostly_local:
         if forecast.cohort_token_gap_s > _MAX_COHORT_WAIT_S:

@@ -26,8 +26,8 @@ RELEASE_GRIDS_NS = (
 _BUFFER_NS = MAX_BUFFERED_TOKENS * MEAN_RELEASE_GAP_NS
 _URGENT_SPARE_TOKENS = 1.0
 # An urgent pass sends nearly a cohort's frames, and under overload every buffer is low. So only the
-# first tokens of a reply get one without a limit (journal/batching.md).
-_STARTING_TOKEN_COUNT = 8
+# first tokens of a reply get one without a limit, and fewer on a busy node (journal/batching.md).
+_MIN_STARTING_TOKEN_COUNT = 4
 _MAX_URGENT_SEQUENCES = 8
 _MIN_PACED_SEQUENCES = 8
 _PACING_START_PASS_S, _PACING_END_PASS_S = 0.08, 0.06
@@ -68,7 +68,8 @@ def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> boo
     is_low = count_spare_tokens(scheduler, sequence, length) < _URGENT_SPARE_TOKENS
     if not is_low or scheduler.max_cohort_count <= 1:
         return False
-    return length - sequence.prompt_length < _STARTING_TOKEN_COUNT or (
+    starting_count = _MIN_STARTING_TOKEN_COUNT + scheduler.max_urgent_cohort_count
+    return length - sequence.prompt_length < starting_count or (
         scheduler.urgent_cohort_count < scheduler.max_urgent_cohort_count
         and scheduler.urgent_sequences.count < _MAX_URGENT_SEQUENCES
     )
