@@ -1,11 +1,14 @@
 """Forecasts how near its admitted turns bring a node to saturation (journal/admission.md)."""
 
+import numpy as np
+
 from stickymoe.capacity.interface import SATURATED_UTILIZATION, SMOOTHING, Sample
 
-_MAX_TOKEN_GAP_S = 0.095
-"""A busy node gains no throughput from slower tokens, and its streams get slow gaps."""
-_EXTRA_GAP_WHEN_IDLE_S = 0.05
-"""Raises that limit per unit of spare utilization, because such a node gains less by refusing."""
+_UTILIZATIONS, _MAX_TOKEN_GAPS_S = (0.0, 0.75, 0.9), (0.135, 0.112, 0.095)
+"""The limit by utilization. Only a node without idle time gains no throughput from more streams,
+and only then do fewer slow gaps make up for the refusals (journal/variants.md).
+"""
+_MIN_PASS_S = 0.095
 _SATURATED_QUEUE_FRACTION = 0.1
 """Below it and `SATURATED_UTILIZATION`, fewer turns would not shorten the slow passes."""
 _MAX_EVENT_LOOP_DELAY_S = 0.1
@@ -41,7 +44,7 @@ class ComputeLoad:
     def forecast_load(self, cost_s: float) -> float:
         """Measurements lag admissions, so correct them by the cost that they have not seen."""
         extra_s = cost_s - self._mean_cost_s
-        pass_s = max(self._pass_s, _MAX_TOKEN_GAP_S)
+        pass_s = max(self._pass_s, _MIN_PASS_S)
         utilization = self._utilization + extra_s / pass_s
         # Queueing grows with the square of the cost, but at most triples after an idle period.
         extra_queue_s = 2 * self._queue_s * extra_s / max(cost_s, self._mean_cost_s)
@@ -51,8 +54,7 @@ class ComputeLoad:
         busy_ratio = max(
             utilization / SATURATED_UTILIZATION, queue_s / pass_s / _SATURATED_QUEUE_FRACTION
         )
-        spare_utilization = max(SATURATED_UTILIZATION - utilization, 0.0)
-        max_gap_s = _MAX_TOKEN_GAP_S + _EXTRA_GAP_WHEN_IDLE_S * spare_utilization
+        max_gap_s = float(np.interp(utilization, _UTILIZATIONS, _MAX_TOKEN_GAPS_S))
         return max(
             min(token_gap_s / max_gap_s, busy_ratio),
             self._event_loop_delay_s / _MAX_EVENT_LOOP_DELAY_S,
