@@ -19,6 +19,7 @@ variants and test rigs.
 - [The default policies against their alternatives](policy-comparison.md)
 - [Scaling to 43 sites and to separate machines](scaling.md)
 - [Scheduling on virtual machines whose hosts are oversubscribed](virtual-machines.md)
+- [Why a node delivered 87% of its tokens with two vCPUs idle](variants.md)
 - [What the fixes since 5d0fafb cost together](cost-of-fixes.md)
 - [Request paths](request-paths.md)
 

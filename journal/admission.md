@@ -92,7 +92,7 @@ So a node also counts as busy once a tenth of its passes is spent in queues, at 
 | None, 220 | 108, 42, 68 | 88, 86, 104 | 43-52 |
 
 It kept the good turns of an overload, but lost some at 60, where stalls alone make a pass nearly that slow. Stalls count as queueing too. Hence two corrections: the limit
-rises from 95 ms at 80% utilization to 110 ms at 50%, and queueing counts only up to twice the cost of the node's own turns.
+rises from 95 ms at 80% utilization to 110 ms at 50%, and queueing counts only up to twice the cost of the node's own turns. That limit was [raised later](variants.md#decisions).
 
 **With both, on 43 sites of two nodes** (Zen 5, 5-8% steal at the median machine), one window each. The run at 145 followed a site's loss on the same population.
 
