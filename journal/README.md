@@ -67,6 +67,7 @@ variants and test rigs.
 - [Home selection](home-selection.md)
 - [Mirrors, moves and selection on machines that are slow at random](mirrors.md)
 - [Mirrors at other sites, and a second node for a refused turn](partners.md)
+- [Good turns in an overload, and what mirrors cost](overload-goodput.md)
 - [Handover](handover.md)
 - [Home-site loss](site-loss.md)
 - [Restarts and drains](restarts.md)

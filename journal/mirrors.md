@@ -1,6 +1,6 @@
 # Mirrors, moves and selection on machines that are slow at random
 
-Mirrors have since moved to other sites, and the simulation has gained admission: see [partners.md](partners.md).
+Mirrors have since moved to other sites, and the simulation has gained admission: see [partners.md](partners.md) and [overload-goodput.md](overload-goodput.md).
 
 ## Problem
 

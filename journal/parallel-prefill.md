@@ -142,3 +142,17 @@ drops that peer and plans again. In the windows that cost a round trip for 842 p
 
 The history load is worse: 62% failed, and about 22,000 of them without a refusal. The only such path is the timeout for progress, which is not logged
 and discards computed layers. How much of the load's 530 s that cost was not measured.
+
+**The fix: no segment for a peer with a backlog.** Only interactive prefills were announced, and only to the sender's own nearest peers. A node with 48 chunks in flight also gives a new
+segment one chunk at a time, so it completes no layer, which probably explains the timeouts. Offers now carry the backlog, and every prefill is announced to the nodes that hold an offer. Timeouts are logged.
+
+140 real histories on seven one-core nodes in three sites, one run each on a busy machine:
+
+| Build | Parallel prefills | Failed | Load, s | Idle |
+| --- | --- | --- | --- | --- |
+| 0cbcfc0 | 83 | 43 | 74.7 | 35% |
+| Backlogs in offers and notices, which expire by their estimate | 51 | 20 | 70.0 | 30% |
+| **Notices to the offers' holders, and a backlog excludes until the next offer** | 21 | **0** | 68.4 | 31% |
+
+**Long messages stay late.** At the full-size run's quiet generators and 110 per core, 32% of the messages of 2,049-4,096 tokens were late, and 81% of the longer ones: 0.6 points. Their median
+work was 0.65 and 2.0 core-seconds, beside a first pass of 126 ms. No change of the split was tried.

@@ -1,5 +1,7 @@
 # Mirrors at other sites, and a second node for a refused turn
 
+The simulation has since been fitted again, and busy nodes mirror only long caches: see [overload-goodput.md](overload-goodput.md). The commands here are those of b924cb6.
+
 ## Problem
 
 On [43 sites](43-sites.md) at 145 dialogues per core, 3.3% of the turns were refused and starved machines kept their dialogues, while a third of the CPU was idle.
