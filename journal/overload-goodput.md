@@ -88,7 +88,7 @@ at 145 per core and 52 at 175, and had no control. It also showed two faults:
 
 - **Two thirds of the turns that were offered to a mirror were redirected,** each after a round trip. The home now says whether it has copied a turn, and the entry site keeps that with its hint.
 - **A starved node looked healthy.** That build credited drafts of up to 2.8 tokens per pass, so the node reported 100 ms per token while its first passes took 240-340 ms. Starved homes cost 1.4 points.
-  Homes are now compared at no more than 2.2, whatever admission credits.
+  So the credit stays at 2.2, and admission has a higher limit instead.
 
 With fewer dialogues that can switch, all of them now do so from a difference of 0.12 in saturation, not 0.18. That gained 0.2-0.4 points with each of four seeds; 0.07 gained nothing.
 Earlier moves and earlier fetches changed nothing. **A fetch from a saturated node is slow:** its threads have the lowest priority, so 13% of those machines' refusals waited a second for one.

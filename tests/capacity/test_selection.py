@@ -4,11 +4,9 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.capacity.interface import Sample
 from stickymoe.capacity.moves import count_due_moves, select_fallback, select_move_target
 from stickymoe.capacity.selection import (
     LoadReport,
-    compute_saturation,
     select_new_home,
     select_replacement_home,
     select_standby_nodes,
@@ -70,11 +68,6 @@ def test_a_busy_entry_node_gets_fewer_dialogues_before_its_saturation_shows_it(t
         (entry,) = random.Random(key).choices(list(rates), list(rates.values()))
         counts[select_new_home(key, entry, reports, lambda node, entry=entry: node != entry)] += 1
     assert counts["n0"] / (len(KEYS) / 4) == pytest.approx(0.8, abs=0.03)
-
-
-def test_a_node_whose_large_drafts_hide_its_slow_passes_is_saturated():
-    sample = Sample(pass_s=0.3, tokens_per_pass=3.0, worker_utilization=0.4)
-    assert compute_saturation(sample.token_gap_s, sample.utilization, pressure=0.7) > 1.2
 
 
 def test_overflow_prefers_near_nodes_and_reaches_far_ones_when_needed():

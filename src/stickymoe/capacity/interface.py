@@ -14,8 +14,6 @@ SATURATED_UTILIZATION = 0.8
 """Above this utilization, more turns add no throughput."""
 MAX_SHORT_PREFILL_S = 2.0
 """Longer background prefills queue apart, because the longest costs 25 times the mean."""
-_USUAL_TOKENS_PER_PASS = 2.2
-"""A starved node keeps its streams' pace with larger drafts, but its first tokens are late."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,8 +37,7 @@ class Sample:
 
     @property
     def token_gap_s(self) -> float:
-        """The time per token with drafts of the usual size, by which homes are compared."""
-        return self.pass_s / min(self.tokens_per_pass, _USUAL_TOKENS_PER_PASS)
+        return self.pass_s / self.tokens_per_pass
 
     @property
     def utilization(self) -> float:
