@@ -37,7 +37,7 @@ passes and tokens per second, and its first tokens to the table above. The forme
 | Mirrors, Mbit/s | 87 | 92 | 52 | 60 |
 
 It models no generator, and about one point too few late first tokens. **Every figure below is simulated unless it says otherwise,** with the limit of admission as it was in that run.
-Later machines [gained throughput from a higher limit](variants.md), which this model does not predict.
+Later machines [gained throughput from a higher limit](variants.md), which this model does not predict. With that limit it gives 88% of the peak at 1.5 times the load, not 95%.
 
 ## Overload
 
