@@ -8,8 +8,6 @@ SMOOTHING = 0.25
 """The weight of each sample in an average, which then covers about 2 s."""
 TARGET_TOKEN_GAP_S = 0.11
 """The longest mean time per token, before pacing, at which streams still meet the SLO."""
-BUSY_UTILIZATION = 0.7
-"""Above this utilization, queueing lengthens a node's passes."""
 SATURATED_UTILIZATION = 0.8
 """Above this utilization, more turns add no throughput."""
 MAX_SHORT_PREFILL_S = 2.0
