@@ -143,7 +143,7 @@ class ShardState:
         if self.role is not Role.CATCHING_UP or not self.is_marked(marked_peers):
             return False
         voters = {node for node, item in self.merged_sources.items() if item.role is Role.VOTER}
-        return not self.replicas.can_catch_up(voters, copies=frozenset())
+        return not self.replicas.can_catch_up(voters, frozenset(), frozenset())
 
     def is_caught_up(self, key: str, get_head: Callable[[str], Head]) -> bool:
         if self._overflows and any(keys.may_contain(key) for keys in self._overflows.values()):
