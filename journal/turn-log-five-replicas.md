@@ -73,6 +73,21 @@ cost grew with the replicas: 9.1 against 5.8 ms, or 56%. That matches, but the l
 **Why a turn takes 2.1 times the disk per replica.** That is format 3's page size, not the replicas. A turn has pages of its own, so that a deletion can zero it, and a page now has
 4 KiB instead of 1: [4,704 against 2,210 bytes](turn-log-recovery.md#page-size) for a turn of 1,500.
 
+### After expiry
+
+Digests on disk seemed to have raised the event loops' time to 6.1 ms against 4.3. But on a shared machine one build's time varied threefold within minutes, since wakeups across CPUs and the background work of a slower run count too.
+So the two builds now ran at the same time, three times each. The home lookup had meanwhile become one broadcast, which was not timed alone.
+
+| Event loops, ms per turn | 8a7cc97, three replicas | Five replicas |
+| --- | --- | --- |
+| A later turn, one CPU each, as on a one-core node | 2.46, 2.34, 2.08 | 1.77, 2.16, 1.30 |
+| - both builds on the same two CPUs | 3.96, 5.06, 5.86 | 4.04, 4.82, 4.86 |
+| A first turn with its watches, one CPU each | 3.84, 5.74, 5.08 | 5.02, 4.58, 3.62 |
+| - both builds on the same two CPUs | 7.66, 6.28 | 11.04, 7.98 |
+
+With one CPU each, a later turn takes 3.0-4.6 ms of CPU time in all against 3.7-4.8, and 13.6-14.2 frames against 13.7-14.1. **A first turn on two CPUs is still 27-44% slower:** it has 23-31 frames against 17-22, and up to five times the wakeups.
+One-way prepares for the two spare replicas would save two frames and two batches of those. They were not built: the first token would wait for three particular fsyncs.
+
 ### Rejected or failed
 
 - **Leaving the two spare replicas to repair,** which needs no frame. A repair pass lists whole buckets, 150 heads per differing key at 10 million dialogues. Any delay of over

@@ -51,6 +51,20 @@ A wiped node merged a page from each of its peers in one batch, ahead of its vot
 The first version charged only the merge, and changed nothing measurable with two peers (13.5-15.9 s against 12.9-14.6): the commit costs as much. A vote still waits for one page, which sets the p99.
 Smaller pages would multiply the fsyncs of a slow disk. The limit does not count the sources' reads or the transport, which scale with it.
 
+### Under load
+
+`python -m benchmarks.turn_log_catch_up`: `one-metro.toml` on seven cores, with the standard workload. One node restarts, with its log as the control, and then without. Each row is one pair of runs on a shared machine.
+
+| Dialogues per core | Stored dialogues | Window, s | Catch-up, s | Good turns: control | wiped | Median first token, ms: control | wiped |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 | 230,000 | 85 | 72 | 136 of 143 | 141 of 143 | 147 | 124 |
+| 30 | 230,000 | 85 | 93 | 128 of 133 | 131 of 133 | 141 | 132 |
+| 45 | 150,000 | 45 | 74 | 106 of 118 | 105 of 118 | 156 | 178 |
+| 45 | 150,000 | 45 | 73 | 110 of 119 | 106 of 119 | 148 | 169 |
+
+The window begins 20-25 s into the catch-up, which therefore covers 60-85% of it in the first two rows. They meet the SLO. In the others the control misses it too, and a catch-up costs 1-3 points more.
+No turn failed, and all but two misses were late first tokens. The control is not idle: a restarted node scans its file, and in each cluster's first control so do all the others.
+
 ## Healing
 
 A node that stays down left its shards one replica short until an operator ran `rebalance --lost`. That command's steps are safe under any goal, so healing only adds a trigger.

@@ -4,11 +4,11 @@ The log's recovery was redesigned to close every known way to lose a saved turn 
 
 | Criterion | State |
 | --- | --- |
-| No known way to lose turns with five replicas | Met. The last three were [operator paths](turn-log-recovery.md#three-operator-paths-that-still-destroyed-data). Old originals that no other file exposes are a stated limit. |
+| No known way to lose turns with five replicas | Met. The last three were [operator paths](turn-log-recovery.md#three-operator-paths-that-still-destroyed-data). A [rollback's newer files](tombstone-expiry.md#a-rollback-is-not-a-deletion) are kept. Old originals that no other file exposes are a stated limit. |
 | The three reproductions of the redesign pass | Met. |
-| The `losses` and `hangs` reproductions pass | Met in the [second round](#second-round): 83 of 83, one of them in two runs of three. No second reader has checked the adapted ones. |
+| The `losses` and `hangs` reproductions pass | Met in the [third round](#third-round), after one fix. A [second reader](test-review.md#adapted-reproductions) has checked the adapted ones. |
 | An independent record with two failed sites shows no loss | Met, also [with accepts at the nearest quorum and with healing](independent-check.md). |
-| The log's time on the event loop does not grow | [Met](turn-log-five-replicas.md#second-version) within the noise: 3.8-4.7 ms per turn against 3.9-5.4. |
+| The log's time on the event loop does not grow | [Met](turn-log-five-replicas.md#after-expiry) for a later turn: 1.3-2.2 ms against 2.1-2.5. A first turn is level on one CPU, and misses it on two. |
 
 ## Reproductions
 
@@ -59,3 +59,10 @@ original bug never involved. A second run there and one on the five CPUs that it
 | A draining node's `/health` is 503, so the node must serve a read instead | `history_overflow_wedges_home` |
 | Another end user's `previous_response_id` must get 404, and that end user resends the messages | `branch_inherits_other_end_user` |
 | A prompt of 30,000 tokens, because 12,000 now take under the script's 2 s | `abandoned_turns_escape_slo_metrics` |
+
+## Third round
+
+The same 86 scripts, with the same adaptations, ran once each: 55 at 2043d63 and 31 at 624521a, three to six at a time on two to eight CPUs. Only their port ranges were narrowed.
+
+`keyless_headers_exhaust_memory` failed, with 954 of 944 MiB. An aborted connection kept its parsed headers until the event loop's next iteration, and one iteration read from over a hundred connections.
+624521a frees them at once, which lowered the peak to 766 MiB. The script passes there, and so did the other 85.
