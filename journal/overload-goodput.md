@@ -91,7 +91,8 @@ at 145 per core and 52 at 175, and had no control. It also showed two faults:
   So the credit stays at 2.2, and admission has a higher limit instead.
 
 With fewer dialogues that can switch, all of them now do so from a difference of 0.12 in saturation, not 0.18. That gained 0.2-0.4 points with each of four seeds; 0.07 gained nothing.
-Earlier moves and earlier fetches changed nothing. **A fetch from a saturated node is slow:** its threads have the lowest priority, so 13% of those machines' refusals waited a second for one.
+Earlier moves and earlier fetches changed nothing. **A fetch from a saturated node is slow,** whatever its size: 13% of the refusals at 175 per core took a second, which is its timeout, and most had one slow home.
+The low priority of its threads and the moves on the same connections are suspects. It was not traced.
 
 ## A site's loss
 
@@ -106,3 +107,5 @@ A node reports the rate of the turns that enter at it, and its share of all of t
 ## All together
 
 On 172 nodes at 145 per core, 73.0% become 82.6%. Machines that are 15% faster give 95.5%, with 1.0% refused.
+
+An audit of 43489c1 on `benchmarks/audit/partners.toml`, with 40 clients on two CPUs, had 2,526 turns, nine faults, 263 turns at a mirror and 42 moves, without a violation.
