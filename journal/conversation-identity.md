@@ -55,6 +55,28 @@ The audit found no violation in its plans `deletions` (2,170 turns), `conversati
 `shared-histories` (581) and `faults` (3,340 turns, 15 faults).
 Its checks were adapted together with the code, so they are no independent record.
 
+## At 80% of the capacity
+
+The standard workload on `one-metro.toml` at 0cbcfc0, with its seven nodes and the generator on eight pinned Zen 5 CPUs of a busy machine. The dialogue API
+was 94.7% good with 420 dialogues, 71.5% with 595 and 44.0% with 770, in one window of 100 s each. I took 415 as its capacity; no lower load was tried for that.
+
+    stickymoe bench --workload scenarios/standard-workload.toml --api chat --dialogues 332 --seed 2 \
+        --history-templates --lead-in 25 --duration 160 --drain 8 --verify-fraction 0.005
+
+Each pair ran back to back on fresh clusters and the same CPUs. Dialogue API → chat completions:
+
+| Seed, first API | Turns | Good | On time | Rebuilds | Prefilled tokens | CPU ms per token |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2, dialogue | 472 | 96.6% → 96.2% | 96.4% → 95.8% | 0 → 0 | 98,201 → 101,573 | 3.00 → 3.08 |
+| 3, chat | 444 | 98.2% → 98.2% | 97.7% → 98.2% | 0 → 0 | 70,773 → 70,859 | 3.06 → 2.47 |
+| 4, dialogue | 461 | 96.7% → 97.0% | 95.7% → 96.7% | 0 → 0 | 92,716 → 92,601 | 2.98 → 2.76 |
+
+Chat completions are within half a point of good turns, and need at most 3% more CPU time. Their lower times follow the machine's other load, and are no gain.
+The report has no sum of prompt tokens, but seed 2's 43 longest contexts alone have over 688,000, so its 3,372 extra tokens are under half a point of cache hits.
+No run had a violation. The dialogue API missed the SLO with seed 4, because 31 of its 39 turns with a long context were good.
+
+Three earlier pairs on Zen 3, at an unknown share of the capacity: 91.1% → 89.5%, 88.3% → 87.3% and 87.6% → 87.6% good, with 0-9% more CPU time.
+
 ## Decisions on the way
 
 | Question | Chosen | Rejected, and why |
