@@ -202,7 +202,8 @@ def attend_rows(
     head_bytes, head = get_head_bytes(decoder.head_dim), workspace.kv_head
     size = decoder.num_attention_heads * decoder.head_dim
     first_pool = layer_kv + first_head * head_bytes
-    head.block_bytes, head.prefetcher.cursor = decoder.num_key_value_heads * head_bytes, 0
+    head.block_bytes = decoder.num_key_value_heads * head_bytes
+    stop_stream(head.prefetcher)
     end = cached_count = 0
     while end < row_count:
         start, end = end, _find_sequence_end(rows, end, row_count)

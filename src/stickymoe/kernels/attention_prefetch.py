@@ -26,33 +26,30 @@ from stickymoe.kernels.tile_memory import (
 from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.pointer import Pointer, cast_pointer, get_address
 
-SEGMENT_BYTES = VALUE_GROUP_BYTES
+SEGMENT_BYTES = 256
 
 # The stream is this far ahead of the loads: part of a chunk, plus the memory latency.
-LEAD_SEGMENTS = 32
+LEAD_SEGMENTS = 64
 # A CPU may drop prefetches, so each is repeated this many segments later.
-_REPEAT_SEGMENTS = 12
+_REPEAT_SEGMENTS = 24
 # Scores are usually in L2, so they need a shorter lead.
 _SCORE_LEAD_GROUPS = 4
 _TILE_SCORE_BYTES = 2 * TILE_SCORES
-
-_FRACTION_BITS = 16
 
 # What is read next: a KV head in block 0, the blocks to read, and their group count or 0.
 Successor = tuple[Pointer[np.uint8], Pointer[np.int32], int]
 
 
 @inline_kernel
-def advance_stream(segments: Pointer[np.int64], cursor: int, step: int) -> int:
-    """Prefetch the segments that end within `step` of `cursor`, and return the new cursor."""
-    index = cursor >> _FRACTION_BITS
-    cursor += step
-    while index < cursor >> _FRACTION_BITS:
-        prefetch_bytes(cast_pointer(segments[index], np.uint8), SEGMENT_BYTES)
-        repeated_address = segments[max(index - _REPEAT_SEGMENTS, 0)]
-        prefetch_bytes(cast_pointer(repeated_address, np.uint8), SEGMENT_BYTES)
-        index += 1
-    return cursor
+def advance_stream(
+    segment: Pointer[np.int64], credit: int, cost: int
+) -> tuple[Pointer[np.int64], int]:
+    """Prefetch the segments that are due. Return the new `next_segment` and `credit`."""
+    while credit >= 0:
+        prefetch_bytes(cast_pointer(segment[0], np.uint8), SEGMENT_BYTES)
+        prefetch_bytes(cast_pointer(segment[-_REPEAT_SEGMENTS], np.uint8), SEGMENT_BYTES)
+        segment, credit = segment + 1, credit - cost
+    return segment, credit
 
 
 @inline_kernel
@@ -92,7 +89,7 @@ def _list_head_segments(
             count = -(-min(BLOCK_GROUPS, group_count - start) * group_bytes // SEGMENT_BYTES)
             offset = block_table[start // BLOCK_GROUPS] * head.block_bytes
             _append_segments(prefetcher, address + offset, stride, count)
-    # The cursor may pass the end of the list by the lead.
+    # The stream may pass the end of the list by the lead.
     end = prefetcher.segments + prefetcher.segment_count
     store_vector(end, fill_tile(end[-1], 1, LEAD_SEGMENTS))
 
@@ -107,10 +104,10 @@ def start_stream(
 ) -> None:
     """Pace the stream over `group_count` groups of `head`, while tiles read `read_group_count`.
 
-    It skips the cached blocks, and ends in `successor`. A cursor of 0 means that no earlier stream
-    entered `head`.
+    It skips the cached blocks, and ends in `successor`. Unless it was stopped, the previous stream
+    has entered `head`.
     """
-    prefetcher, lead = head.prefetcher, LEAD_SEGMENTS << _FRACTION_BITS
+    prefetcher = head.prefetcher
     prefetcher.segment_count = 0
     group_count -= head.cached_block_count * BLOCK_GROUPS
     block_table = head.block_table + head.cached_block_count
@@ -118,14 +115,16 @@ def start_stream(
     pool, block_table, next_count = successor
     if next_count:
         _list_head_segments(head, head_dim, pool, block_table, min(next_count, LEAD_SEGMENTS))
-    if prefetcher.cursor == 0:
-        advance_stream(prefetcher.segments, prefetcher.cursor, lead)
-    prefetcher.cursor = lead
-    step_per_byte = (group_count << _FRACTION_BITS) / (read_group_count * SEGMENT_BYTES)
-    prefetcher.key_step = int(step_per_byte * get_key_group_bytes(head_dim))
-    prefetcher.value_step = int(step_per_byte * VALUE_GROUP_BYTES)
+    if prefetcher.key_step == 0:
+        for index in range(LEAD_SEGMENTS):
+            prefetch_bytes(cast_pointer(prefetcher.segments[index], np.uint8), SEGMENT_BYTES)
+    prefetcher.next_segment = prefetcher.segments + LEAD_SEGMENTS
+    prefetcher.segment_cost = read_group_count * SEGMENT_BYTES
+    prefetcher.credit = -prefetcher.segment_cost
+    prefetcher.key_step = group_count * get_key_group_bytes(head_dim)
+    prefetcher.value_step = group_count * VALUE_GROUP_BYTES
 
 
 @inline_kernel
 def stop_stream(prefetcher: Prefetcher) -> None:
-    prefetcher.cursor = prefetcher.key_step = prefetcher.value_step = 0
+    prefetcher.credit, prefetcher.key_step, prefetcher.value_step = -1, 0, 0

@@ -126,7 +126,8 @@ def _store_scores(
 ) -> None:
     target, queries, keys = tile.scores + groups.start * TILE_SCORES, tile.factors, head.pool
     log_target = head.log_scales + groups.start * GROUP_SIZE
-    segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
+    segment, credit = head.prefetcher.next_segment, head.prefetcher.credit
+    cost = head.prefetcher.segment_cost
     step = 0 if is_shifted else head.prefetcher.key_step
     first_masked_group = tile.first_masked_group
     offsets, scales = _load_query_constants(tile, head_dim)
@@ -136,7 +137,7 @@ def _store_scores(
         if group % BLOCK_GROUPS == 0:
             keys = get_block_head(head, group)
         prefetch_scores(target, log_target)
-        cursor = advance_stream(segments, cursor, step)
+        segment, credit = advance_stream(segment, credit + step, cost)
         float_scores = _score_group(keys, queries, head_dim, offsets, scales)
         keys += get_key_group_bytes(head_dim)
         if is_shifted:
@@ -153,7 +154,7 @@ def _store_scores(
         target, log_target = target + TILE_SCORES, log_target + GROUP_SIZE
         minima = select_min(minima, scores)
         scaled_minima = select_min(scaled_minima, subtract_saturating(scores, log_scales))
-    head.prefetcher.cursor = cursor
+    head.prefetcher.next_segment, head.prefetcher.credit = segment, credit
     store_tile(tile.minima, GROUP_SIZE, minima)
     store_tile(tile.minima + TILE_SCORES, GROUP_SIZE, scaled_minima)
 

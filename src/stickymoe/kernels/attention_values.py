@@ -94,19 +94,22 @@ def _add_values(
     groups: range,
     is_first_sweep: bool,
 ) -> None:
-    segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
+    segment, credit = head.prefetcher.next_segment, head.prefetcher.credit
+    cost = head.prefetcher.segment_cost
     step, minima, weights = head.prefetcher.value_step, tile.minima, tile.scores
     ring_mask = _RING_GROUPS - 1 if head_dim == VALUE_LANES else -1
     scores = tile.scores + (groups.start + LEAD_GROUPS) * TILE_SCORES
     log_scales = head.log_scales + (groups.start + LEAD_GROUPS) * GROUP_SIZE
     values_end, end_offset = head.pool, get_head_bytes(head_dim) - channel * BLOCK_SIZE
-    sums = load_tile(tile.partial_sums, SUM_LANES, TILE_QUERIES, SUM_LANES)
+    sums = fill_tile(np.int32(0), TILE_QUERIES, SUM_LANES)
+    if groups.start % MAX_SUM_GROUPS:
+        sums = load_tile(tile.partial_sums, SUM_LANES, TILE_QUERIES, SUM_LANES)
     first = second = third = fourth = fill_tile(np.int32(0), 1, LANES)
     for group in groups:
         if group % BLOCK_GROUPS == 0:
             values_end = get_block_head(head, group) + end_offset
         prefetch_scores(scores, log_scales)
-        cursor = advance_stream(segments, cursor, step)
+        segment, credit = advance_stream(segment, credit + step, cost)
         operands = weights + (group & ring_mask) * TILE_SCORES, values_end, is_first_sweep
         later_weights = weights + (group + LEAD_GROUPS & ring_mask) * TILE_SCORES
         later_group = scores, load_vector(log_scales, GROUP_SIZE), minima, later_weights
@@ -116,26 +119,21 @@ def _add_values(
         sums, fourth = _add_quarter(sums, fourth, 3, operands, later_group)
         scores, log_scales = scores + TILE_SCORES, log_scales + GROUP_SIZE
         values_end += -VALUE_GROUP_BYTES
-    head.prefetcher.cursor = cursor
-    store_tile(tile.partial_sums, SUM_LANES, sums)
+    head.prefetcher.next_segment, head.prefetcher.credit = segment, credit
+    if groups.stop % MAX_SUM_GROUPS and groups.stop < tile.group_count:
+        store_tile(tile.partial_sums, SUM_LANES, sums)
+    else:
+        numerators = load_tile(tile.numerators + channel, head_dim, TILE_QUERIES, VALUE_LANES)
+        store_tile(tile.numerators + channel, head_dim, numerators + reduce_value_sums(sums))
     for query, denominators in enumerate((first, second, third, fourth)):
         target = tile.denominators + query * LANES
         store_vector(target, load_vector(target, LANES) + denominators)
 
 
 @kernel
-def _move_partial_sums(tile: AttentionTile, head_dim: int, channel: int) -> None:
-    sums = load_tile(tile.partial_sums, SUM_LANES, TILE_QUERIES, SUM_LANES)
-    numerators = load_tile(tile.numerators + channel, head_dim, TILE_QUERIES, VALUE_LANES)
-    store_tile(tile.numerators + channel, head_dim, numerators + reduce_value_sums(sums))
-    store_tile(tile.partial_sums, SUM_LANES, fill_tile(np.int32(0), TILE_QUERIES, SUM_LANES))
-
-
-@kernel
 def start_values(head: KvHead, tile: AttentionTile, head_dim: int) -> None:
     """Start the first sweep's pipeline, and pad the scores for its end with weights of 0."""
     zero_elements(tile.numerators, TILE_QUERIES * head_dim)
-    store_tile(tile.partial_sums, SUM_LANES, fill_tile(np.int32(0), TILE_QUERIES, SUM_LANES))
     padding = tile.scores + tile.group_count * TILE_SCORES
     store_tile(padding, TILE_SCORES, fill_tile(MASKED_SCORE, LEAD_GROUPS, TILE_SCORES))
     for query in range(TILE_QUERIES):
@@ -159,8 +157,6 @@ def add_value_chunk(
         _add_values(head, tile, head_dim, channel, groups, True)
     else:
         _add_values(head, tile, head_dim, channel, groups, False)
-    if end_group % MAX_SUM_GROUPS == 0 or end_group >= tile.group_count:
-        _move_partial_sums(tile, head_dim, channel)
 
 
 @kernel

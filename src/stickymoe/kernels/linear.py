@@ -63,6 +63,13 @@ def get_output_stride(output_size: int) -> int:
     return output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
 
 
+@kernel
+def start_weight_stream(weights: Pointer[np.uint8]) -> None:
+    """Prefetch the start of a matrix that was not the `next_weights` of an `apply_linear`."""
+    for offset in range(0, PREFETCH_BYTES, _STEP_BYTES):
+        prefetch_bytes(weights + offset, _STEP_BYTES)
+
+
 @inline_kernel
 def _locate_offset(stream: _WeightStream, offset: int) -> Pointer[np.uint8]:
     weights, byte_count, next_weights = stream

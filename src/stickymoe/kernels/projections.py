@@ -10,7 +10,8 @@ from stickymoe.kernels.kv_blocks import (
     quantize_kv,
     write_head_kv,
 )
-from stickymoe.kernels.linear import apply_linear, compute_channels
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.linear import apply_linear, compute_channels, start_weight_stream
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.structs import Decoder, Row, Workspace
 from stickymoe.kernels.tile import LANES
@@ -29,8 +30,8 @@ from stickymoe.native.pointer import Pointer
 # Half of the smallest head.
 _ROTARY_LANES = 8
 
-# Each decode row writes to another sequence, so its cache lines are fetched this many rows ahead.
-_PREFETCH_ROWS = 4
+# Each decode row writes to another sequence, so its cache lines are fetched some rows ahead.
+_MIN_PREFETCH_ROWS, _PREFETCH_KV_BYTES = 4, 1024
 
 
 @kernel
@@ -130,22 +131,26 @@ def project_qkv(
     head_dim, head_count = decoder.head_dim, decoder.num_attention_heads
     kv_head_count, weights = decoder.num_key_value_heads, decoder.layers[layer].qkv
     inputs, qkv_size = workspace.quantized_rows, (head_count + 2 * kv_head_count) * head_dim
-    for index in range(min(_PREFETCH_ROWS, row_count)):
+    size = head_count // kv_head_count * head_dim
+    start_weight_stream(weights + first_head * size * (decoder.hidden_size + SCALE_BYTES))
+    lead_rows = max(_MIN_PREFETCH_ROWS, _PREFETCH_KV_BYTES // decoder.kv_row_bytes)
+    for index in range(min(lead_rows, row_count)):
+        prefetch_bytes(rows[index].block_table + rows[index].position // BLOCK_SIZE, 1)
+    for index in range(min(lead_rows, row_count)):
         _prefetch_row(decoder, rows[index], layer_kv, first_head, end_head)
     normalize_rows(decoder, hidden_states, row_count, inputs)
     operands = workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count, weights
     if end_head - first_head == kv_head_count:
         stride = apply_linear(*operands)
     else:
-        size = head_count // kv_head_count * head_dim
         stride = compute_channels(*operands, first_head * size, end_head * size)
         for start in head_count, head_count + kv_head_count:
             compute_channels(
                 *operands, (start + first_head) * head_dim, (start + end_head) * head_dim
             )
     for index in range(row_count):
-        if index + _PREFETCH_ROWS < row_count:
-            _prefetch_row(decoder, rows[index + _PREFETCH_ROWS], layer_kv, first_head, end_head)
+        if index + lead_rows < row_count:
+            _prefetch_row(decoder, rows[index + lead_rows], layer_kv, first_head, end_head)
         heads = workspace.float_rows + index * stride
         query_row = queries + index * decoder.query_row_bytes
         for kv_head in range(first_head, end_head):

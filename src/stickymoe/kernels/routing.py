@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.linear import apply_linear, compute_channels
+from stickymoe.kernels.linear import apply_linear, compute_channels, start_weight_stream
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.softmax import add_vectors, compute_masses, find_argmax
 from stickymoe.kernels.structs import Decoder, Workspace
@@ -48,6 +48,7 @@ def add_attention_outputs(
     """Project `attention_outputs`, and add them to these channels of `hidden_states`."""
     weights, size, inputs = decoder.layers[layer], decoder.hidden_size, workspace.quantized_rows
     query_size = decoder.num_attention_heads * decoder.head_dim
+    start_weight_stream(weights.output + first_channel * (query_size + SCALE_BYTES))
     for row in range(row_count):
         target = inputs + row * (query_size + SCALE_BYTES)
         quantize_row(attention_outputs + row * query_size, query_size, target)

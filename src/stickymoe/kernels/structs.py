@@ -67,8 +67,10 @@ class Prefetcher(Struct):
 
     segments: Pointer[np.int64]  # The first address of each.
     segment_count: int
-    # In fixed point: the next index of `segments`, and its increase per group of keys or values.
-    cursor: int
+    next_segment: Pointer[np.int64]
+    # Each group adds its step to `credit`, and a segment is due while that is not negative.
+    credit: int
+    segment_cost: int
     key_step: int
     value_step: int
 
