@@ -46,6 +46,8 @@ Rejected by estimate:
 Exact attention must read a sequence's whole KV in each pass, and no predictor makes a pass yield [much more](draft-prediction.md#token-frequencies). With free memory, the kernels above would take
 about 0.6 of their 1.16 ms, and the tunnel and the event loops would not change. So **halving a token's CPU time is out of reach** for this model's arithmetic on these hosts.
 
+[A second look](kernel-limits.md) found that on VMs a shared core bounds attention more than memory does.
+
 ## On virtual machines
 
 On 64 VMs at 145 per core, a token took 614 µs of decode attention, 272 of experts, 228 of sockets, 176 of prefill attention and 173 of dense kernels. Those are wall times, and with scheduling they sum to 1.69 ms,
