@@ -4,6 +4,8 @@ python -m benchmarks.fleet.sampler LAYOUT_FILE MACHINE_INDEX OUTPUT_FILE
 """
 
 import asyncio
+import contextlib
+import fcntl
 import itertools
 import json
 import socket
@@ -17,6 +19,9 @@ from stickymoe.api.admin.process_status import read_cpu_times
 SAMPLE_INTERVAL_S = 5.0
 ECHO_INTERVAL_S = 0.2
 _DATAGRAM = struct.Struct("?d")
+_SIOCGIFADDR = 0x8915
+_IFREQ = struct.Struct("16s4x4s16x")
+"""The interface's name and its IPv4 address."""
 
 
 class EchoProtocol(asyncio.DatagramProtocol):
@@ -41,14 +46,23 @@ class EchoProtocol(asyncio.DatagramProtocol):
             await asyncio.sleep(ECHO_INTERVAL_S)
 
 
-def read_machine_counters() -> dict[str, float]:
-    """A tunnel's traffic also crosses the interface below it, so only the busiest one counts."""
-    lines = Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:]
-    sent_bytes, sent_packets = max(tuple(map(int, line.split()[9:11])) for line in lines)
+def find_interface(ip_address: str) -> str:
+    """Return the interface that has `ip_address`. A tunnel's traffic also crosses another one."""
+    with socket.socket() as query_socket:
+        for _, name in socket.if_nameindex():
+            with contextlib.suppress(OSError):  # The interface has no IPv4 address.
+                reply = fcntl.ioctl(query_socket, _SIOCGIFADDR, _IFREQ.pack(name.encode(), b""))
+                if _IFREQ.unpack(reply)[1] == socket.inet_aton(ip_address):
+                    return name
+    return "lo"
+
+
+def read_machine_counters(interface: str) -> dict[str, float]:
+    directory = Path("/sys/class/net", interface, "statistics")
     disks = map(str.split, Path("/proc/diskstats").read_text().splitlines())
     return read_cpu_times() | {
-        "sent_bytes": sent_bytes,
-        "sent_packets": sent_packets,
+        "sent_bytes": int((directory / "tx_bytes").read_text()),
+        "sent_packets": int((directory / "tx_packets").read_text()),
         "disk_busy_s": max((int(fields[12]) for fields in disks), default=0) / 1000,
     }
 
@@ -58,6 +72,7 @@ async def write_samples(machines: list[dict], index: int, output_path: Path) -> 
         return socket.gethostbyname(machine["host"]), machine["echo_port"]
 
     own = machines[index]
+    interface = find_interface(resolve_address(own)[0])
     peers = [item for item in machines if item["zone"] == own["zone"] and item is not own]
     _, protocol = await asyncio.get_running_loop().create_datagram_endpoint(
         EchoProtocol, resolve_address(own)
@@ -70,7 +85,8 @@ async def write_samples(machines: list[dict], index: int, output_path: Path) -> 
                 "time": time.time(),
                 "nodes": own["nodes"],
                 "counters": {
-                    name: round(value, 2) for name, value in read_machine_counters().items()
+                    name: round(value, 2)
+                    for name, value in read_machine_counters(interface).items()
                 },
                 "round_trips_ms": round_trips_ms,
             }
