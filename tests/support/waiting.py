@@ -4,6 +4,9 @@ import asyncio
 import inspect
 import time
 import traceback
+from pathlib import Path
+
+TEST_DIRECTORY = str(Path(__file__).parents[1])
 
 
 async def wait_until(condition, timeout_s=30):
@@ -16,6 +19,7 @@ async def wait_until(condition, timeout_s=30):
 def describe_timeout(condition, timeout_s):
     """Name the condition and the callers in `tests`, which a task's traceback may omit."""
     frames = traceback.extract_stack()[:-2]
-    callers = "".join(traceback.format_list([item for item in frames if "tests/" in item.filename]))
+    test_frames = [item for item in frames if item.filename.startswith(TEST_DIRECTORY)]
+    callers = "".join(traceback.format_list(test_frames))
     source = inspect.getsource(condition) if inspect.isfunction(condition) else repr(condition)
     return f"condition is still false after {timeout_s} s: {source.strip()}\ncalled by:\n{callers}"
