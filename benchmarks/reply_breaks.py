@@ -1,18 +1,21 @@
 """Times how long a stream is silent after each kind of break, early and late in its reply.
 
-    python -m benchmarks.reply_breaks [--repeats N] [--breaks NAME...]
+    python -m benchmarks.reply_breaks [--repeats N] [--breaks NAME...] [--streams N]
 
-Starts three idle sites of two nodes, so each cache has a mirror. Every reply is checked with
-`reference`. Set STICKYMOE_ENTRY_PROCESSES to measure nodes with entry processes.
+Starts three sites of two nodes, so each cache has a mirror. `--streams` other replies run all the
+time, and their longest silences are printed too. Every timed reply is checked with `reference`.
+Set STICKYMOE_ENTRY_PROCESSES to measure nodes with entry processes.
 """
 
 import argparse
 import asyncio
 import itertools
+import random
 import secrets
 import tempfile
 import time
 
+import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.stream_control import read_tokens
@@ -25,6 +28,7 @@ from tests.support.configs import create_nearest_home_topology
 SITE_FIELDS = {"node_count": 2, "expert_slots": 768, "max_experts_per_layer": 32}
 CONTEXT_TOKENS, REMAINING_TOKENS = 3000, 100
 BREAK_POSITIONS = 10, 600
+MEAN_BACKGROUND_TOKENS = 350
 MIRROR_DELAY_S, LINK_OUTAGE_S = 1.5, 0.1
 
 
@@ -95,9 +99,56 @@ class Breaks:
         )
 
 
-async def measure_breaks(cluster, names, repeat_count):
-    async with create_session() as session:
+class BackgroundStream:
+    """A dialogue that sends one turn after another. It fails over to the other nodes."""
+
+    def __init__(self, breaks):
+        self.longest_gap_s = 0.0
+        self._breaks, self._key, self._token_s = breaks, secrets.token_hex(8), None
+
+    async def create_dialogue(self, home):
+        message = secrets.token_hex(CONTEXT_TOKENS // 2)
+        await self._breaks.connect(home).put_turn(
+            self._key, 0, TurnRequest(message=message, max_tokens=1)
+        )
+
+    async def send_turns(self):
+        nodes = self._breaks.cluster.nodes
+        for index in itertools.count(1):
+            max_tokens = random.randint(2, 2 * MEAN_BACKGROUND_TOKENS)
+            request = TurnRequest(message="Go on.", max_tokens=max_tokens, ignore_eos=True)
+            client, self._token_s = self._breaks.connect(*random.sample(nodes, len(nodes))), None
+            await client.put_turn(self._key, index, request, self._record_token)
+
+    def _record_token(self, _event):
+        now_s = time.monotonic()
+        self.longest_gap_s = max(self.longest_gap_s, now_s - (self._token_s or now_s))
+        self._token_s = now_s
+
+
+async def start_background_streams(breaks, count, tasks):
+    streams, nodes = [BackgroundStream(breaks) for _ in range(count)], breaks.cluster.nodes
+
+    async def create_dialogues(index):
+        for stream in streams[index :: len(nodes)]:
+            await stream.create_dialogue(nodes[index])
+
+    await asyncio.gather(*map(create_dialogues, range(len(nodes))))
+    return {stream: tasks.create_task(stream.send_turns()) for stream in streams}
+
+
+def print_background_gaps(streams):
+    gaps_ms = 1000 * np.array([stream.longest_gap_s for stream in streams])
+    percentiles = np.percentile(gaps_ms, [50, 90, 100]).round().tolist()
+    print(f"  others, half/90%/last: {percentiles}; {sum(gaps_ms > 2000)} over 2 s", flush=True)
+    for stream in streams:
+        stream.longest_gap_s = 0.0
+
+
+async def measure_breaks(cluster, names, repeat_count, stream_count):
+    async with create_session() as session, asyncio.TaskGroup() as tasks:
         breaks, dialogues = Breaks(cluster, session), []
+        streams = await start_background_streams(breaks, stream_count, tasks)
         for name, position in itertools.product(names, BREAK_POSITIONS):
             silences_ms = []
             for _ in range(repeat_count):
@@ -114,6 +165,10 @@ async def measure_breaks(cluster, names, repeat_count):
                 f"{name} after {position} tokens, ms: {silences_ms}",
                 flush=True,
             )
+            if streams:
+                print_background_gaps(streams)
+        for task in streams.values():
+            task.cancel()
     assert_equal_to_reference(dialogues, backend="fast")
 
 
@@ -122,10 +177,11 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     names = [name.removeprefix("time_") for name in vars(Breaks) if name.startswith("time_")]
     parser.add_argument("--breaks", nargs="+", choices=names, default=names)
+    parser.add_argument("--streams", type=int, default=0, help="in the background")
     options = parser.parse_args()
     topology = create_nearest_home_topology(3, SITE_FIELDS, {"rtt_ms": 3})
     with tempfile.TemporaryDirectory() as root, run_cluster(root, topology) as cluster:
-        asyncio.run(measure_breaks(cluster, options.breaks, options.repeats))
+        asyncio.run(measure_breaks(cluster, options.breaks, options.repeats, options.streams))
 
 
 if __name__ == "__main__":
