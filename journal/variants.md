@@ -112,6 +112,9 @@ Admitted turns of both loads, by their home's mean pass in the same 15 s:
 
 The last three together gave 4% more tokens per stream at 145 (12.60 against 12.09) and 2% at 175, which is within the error.
 
+**A third set** ran these changes without variants or a control. 145 per core were 99.1% good, with passes of 162 ms, so the limit was not reached. At 1.5 times the turns it held the pass at 232 ms,
+with 8% slow gaps, and the second half kept 85% of the good turns per second. **So the limit is probably too high for a sustained overload.** A lower one would refuse more at 145 on machines like the first set's, and was not tried.
+
 **Not kept: seven workers.** They gained 1-4% in all five comparisons, with half the wait for a CPU. But the node then measured a lower utilization and drafted more, which explains a part.
 They would also take an eighth of the workers from long messages, and from nodes without a tunnel.
 
