@@ -10,6 +10,7 @@ variants and test rigs.
 ## Results at scale
 
 - [200,000 dialogues on 172 nodes](172-nodes.md)
+- [The second full-size run](172-nodes-repeat.md)
 - [Where the time goes on 43 sites, after the redesign of the serving path](43-sites.md)
 - [Where the time goes: 8a7cc97 on 43 sites](full-size.md)
 - [SLO capacity of two metros on Zen 5 machines](capacity-on-vms.md)
@@ -34,6 +35,7 @@ variants and test rigs.
 - [Decode attention](decode-attention.md)
 - [KV blocks are allocated in runs](block-allocation.md)
 - [What bounds a worker's time per token](worker-profile.md)
+- [How far the kernels are from their limits under load](kernel-limits.md)
 - [Granite's throughput and latency](granite-throughput.md)
 - [Granite's capacity on the support workload](granite-capacity.md)
 
@@ -122,6 +124,7 @@ variants and test rigs.
 - [A busy event loop starves the disk threads](gil-starvation.md)
 - [Entry processes](entry-process.md)
 - [The control loop's frames on an average node](control-frames.md)
+- [Packets outside the experts](packets.md)
 - [Membership: link-state gossip on a fixed overlay](membership.md)
 - [Link emulator and large payloads](link-emulator.md)
 
