@@ -10,8 +10,10 @@ from unittest.mock import patch
 import pytest
 
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log.core import catch_up
 from stickymoe.turn_log.core.disk_monitor import DiskMonitor
 from stickymoe.turn_log.core.expiry import advance_period
+from stickymoe.turn_log.core.mark_exchange import exchange_marks_with
 from stickymoe.turn_log.core.messages import Accept, ExchangeMarks, Purge
 from stickymoe.turn_log.core.quarantine import is_redundant
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal
@@ -281,6 +283,24 @@ async def keep_abandoned_turn_after_an_expiry(cluster):
     cluster.restore_images({"a": images["a"]})
     await _end_periods(cluster)
     assert not _is_expired_file_redundant(cluster.processes["a"]), "an only copy is lost"
+
+
+@register_only_copy_race("require_mark_request_for_cold_start")
+async def keep_abandoned_turn_if_marks_precede_the_last_sync(cluster):
+    """A process whose other shards have caught up needs no further exchange of marks."""
+
+    def take_start_number(replica, time_us):
+        if replica.monitor.start_number is None and not replica.monitor.describe_refusal():
+            replica.monitor.take_start_number(time_us)
+
+    async def mark_peer(process, peer):
+        await cluster.wait_for_surveys()
+        await process.run_on_replica(take_start_number, process.read_clock_us())
+        for _ in range(3):
+            await exchange_marks_with(process, peer)
+
+    with patch.object(catch_up, "exchange_marks_with", mark_peer):
+        await keep_abandoned_turn_after_an_expiry(cluster)
 
 
 @register_only_copy_race("ignore_cold_start", "omit_cold_start_from_marks")

@@ -639,6 +639,11 @@ def count_every_start_as_cold(original, self, marked_peers):
     return True
 
 
+@register_mutation(ShardState, "is_cold_start")
+def require_mark_request_for_cold_start(original, self, marked_peers):
+    return self.needs_mark and original(self, marked_peers)
+
+
 @register_mutation(Inventory, "list_abandoned_files")
 def delete_abandoned_file_in_recovery(original, self):
     return []

@@ -140,7 +140,8 @@ class ShardState:
 
     def is_cold_start(self, marked_peers: Set[str]) -> bool:
         """Return whether `advance_role` would begin to vote without a quorum of other voters."""
-        if self.role is not Role.CATCHING_UP or not self.is_marked(marked_peers):
+        marked_sources = self.merged_sources.keys() & marked_peers
+        if self.role is not Role.CATCHING_UP or not self._has_copy(marked_sources):
             return False
         voters = {node for node, item in self.merged_sources.items() if item.role is Role.VOTER}
         return not self.replicas.can_catch_up(voters, frozenset(), frozenset())
