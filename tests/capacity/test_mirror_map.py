@@ -107,6 +107,7 @@ def test_share_of_turns_that_run_at_the_mirror(
         ({}, 0.8, False),
         ({"saturation": 0.9}, 0.8, False),
         ({"saturation": 1.1}, 0.8, True),
+        ({"saturation": 1.1}, 0.9, False),
     ],
 )
 def test_a_short_cache_is_copied_to_an_idle_mirror_or_one_that_gets_the_next_turn(

@@ -96,11 +96,11 @@ def mirrors_every_cache(mirror: LoadReport) -> bool:
 def is_short_cache_mirrored(home: LoadReport, mirror: LoadReport) -> bool:
     """Return whether a cache that is quick to rebuild is worth its copy after a turn.
 
-    Between busy nodes it is only if `mirror` will get the next turn. Smaller differences in
-    saturation are evened out by the long caches.
+    Between busy nodes it is only if `mirror` has room, and will get the next turn. Other
+    differences in saturation are evened out by the long caches.
     """
     gain = home.saturation - mirror.mean_saturation
-    return mirrors_every_cache(mirror) or gain >= MAX_SWITCH_GAIN
+    return mirrors_every_cache(mirror) or (gain >= MAX_SWITCH_GAIN and mirror.has_room)
 
 
 def can_replace_lost_home(mirror: LoadReport) -> bool:
