@@ -108,7 +108,7 @@ so the target of 95% is probably still missed.
 
 Six more runs of the metro at 0cbcfc0, on two otherwise idle 32-core virtual machines. Both turned out to be Zen 3, which has only AVX2.
 
-**At 10 per core it is overloaded.** The histories took 353-397 s to load, and 9-22% of the first 23-206 turns were good. My timeout of 480 s again ended all three runs before their
+**At 10 per core it is overloaded.** The histories took 353-397 s to load, and 10-22% of the first 23-206 turns were good. My timeout of 480 s again ended all three runs before their
 reports. Two of them had the variants below. Allow 900 s for a run on such a machine.
 
 **No tested load met the SLO there.** One window of 120 s each, with one seed. A temporary patch recorded each token's time at the home and at the client. No history had a violation; 11 replies of the
@@ -122,7 +122,7 @@ last two rows were compared with the reference, and the first run's comparison w
 | 2.2 times, and edges prefill in chunks of 48 rows | 3 | 167 | 84.4% | 76.6% | 57% | 41 | 4 |
 
 - **Prefill arithmetic is the limit, not the load or the links.** A first pass of 160-180 rows took 570-650 ms on the cloud node, against 153 ms for 256 rows on Zen 5. So a prompt of over about 64 new tokens
-  misses 300 ms. In the three runs at 3 per core, 23 of 23, 24 of 24 and 19 of 26 such prompts did. They are 14-16% of the turns, so no choice of homes can reach 95%.
+  misses 300 ms. In the three runs at 3 per core, 24, 25 and 19 of the 26 such prompts did. They are 16% of the turns, so no choice of homes can reach 95%.
 - **Neither variant was kept.** The order of the rows is also that of the host's interference, so they show nothing about the variants. Smaller chunks cannot help an edge that spends 50 of 600 ms on its links.
 - In each of the first two runs at 3 per core, at least three turns were late only at the client, by 2-17 ms, with a token that the home had produced over 0.1 s before its deadline. The pacer releases
   such a token 20-60 ms before it, which a stalled host exceeds.
