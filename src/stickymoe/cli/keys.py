@@ -46,19 +46,23 @@ def revoke_key(
 def set_limits(
     tenant: str,
     max_concurrent_turns: Annotated[
-        int | None, typer.Option(min=0, help="Turns in flight, waiting and duplicate ones too.")
+        int | None,
+        typer.Option(min=0, metavar="N", help="Turns in flight, waiting and duplicate ones too."),
     ] = None,
     max_turns_per_minute: Annotated[
-        int | None, typer.Option(min=0, help="The sustained rate, and the largest burst.")
+        int | None,
+        typer.Option(min=0, metavar="N", help="The sustained rate, and the largest burst."),
     ] = None,
     max_concurrent_requests: Annotated[
-        int | None, typer.Option(min=0, help="Requests of any kind in flight.")
+        int | None, typer.Option(min=0, metavar="N", help="Requests of any kind in flight.")
     ] = None,
     max_user_concurrent_turns: Annotated[
-        int | None, typer.Option(min=0, help="Per end user. A client secret has 4 by default.")
+        int | None,
+        typer.Option(min=0, metavar="N", help="Per end user. A client secret has 4 by default."),
     ] = None,
     max_user_turns_per_minute: Annotated[
-        int | None, typer.Option(min=0, help="Per end user. A client secret has 60 by default.")
+        int | None,
+        typer.Option(min=0, metavar="N", help="Per end user. A client secret has 60 by default."),
     ] = None,
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
 ) -> None:

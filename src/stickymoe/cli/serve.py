@@ -43,12 +43,18 @@ class LogLevel(enum.StrEnum):
 
 def serve_node(
     config_file: Annotated[Path, typer.Argument(help="A node.json written by `stickymoe init`.")],
-    log_level: Annotated[LogLevel, typer.Option(envvar="STICKYMOE_LOG_LEVEL")] = LogLevel.INFO,
+    log_level: Annotated[
+        LogLevel,
+        typer.Option(
+            metavar="LEVEL", envvar="STICKYMOE_LOG_LEVEL", help=f"One of {', '.join(LogLevel)}."
+        ),
+    ] = LogLevel.INFO,
     entry_processes: Annotated[
         int | None,
         typer.Option(
             min=0,
             max=MAX_ENTRY_PROCESSES,
+            metavar="N",
             envvar="STICKYMOE_ENTRY_PROCESSES",
             help="Processes that serve clients. With 0, the node's own does.",
             show_default=f"one per {CORES_PER_ENTRY_PROCESS} cores",
