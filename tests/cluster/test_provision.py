@@ -80,8 +80,12 @@ def test_cpus_come_from_the_allowed_set_and_only_if_all_nodes_fit():
 @pytest.mark.parametrize(
     ("topology", "fingerprint", "expected_message"),
     [
-        (create_topology(model="synthetic-large"), "other", "different model: synthetic-small"),
-        (create_topology(4), "original", "site 'edge-4' was absent"),
+        (
+            create_topology(model="synthetic-large"),
+            "other",
+            "model: synthetic-small.*earlier --topology",
+        ),
+        (create_topology(4), "original", "site 'edge-4' was absent.*earlier --topology"),
         (create_topology(site_fields={"node_count": 2}), "original", "now .* node_count = 2"),
     ],
 )

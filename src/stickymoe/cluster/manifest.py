@@ -73,7 +73,8 @@ def update_manifest(
         raise UsageError(
             f"{directory.root} holds a cluster with a different model: {saved.model} (fingerprint "
             f"{saved.fingerprint[:8]}), not {topology.model} (fingerprint {fingerprint[:8]}); "
-            "use another --data-dir, or --change-model to continue its dialogues with this model"
+            "pass its earlier --topology and --model, use another --data-dir, or add "
+            "--change-model to continue its dialogues with this model"
         )
     manifest.first_model = saved.first_model
     if has_other_model and not saved.first_model:
@@ -86,7 +87,8 @@ def update_manifest(
         raise UsageError(
             f"{directory.root} holds a cluster with a different topology: site {name!r} was "
             f"{saved.sites.get(name, 'absent')} and is now {sites.get(name, 'absent')}; "
-            "use another --data-dir, or `init --change-sites` for a running deployment"
+            "pass its earlier --topology, use another --data-dir, or run `init --change-sites` "
+            "for a running deployment"
         )
     manifest.has_changed_sites = saved.has_changed_sites or bool(changed_names)
     write_json_file(directory.manifest_file, manifest)
