@@ -350,6 +350,19 @@ async def erase_deleted_turn_after_rolling_restarts_and_an_expiry(cluster):
     assert _is_expired_file_redundant(cluster.processes["a"]), "deleted text stays"
 
 
+@register_race("record_first_start_as_cold", violation="deleted text", replica_counts=BOTH)
+async def erase_deleted_turn_of_the_first_period(cluster):
+    await cluster.save_turn_on(split_members(cluster)[0])
+    images = cluster.take_snapshots("a")
+    cluster.network.response_callbacks.clear()
+    cluster.checker, cluster.checkers = KeyChecker(KEYS[1], cluster.network), []
+    await cluster.create_proposer().delete()
+    await _end_periods(cluster)
+    cluster.restore_images(images)
+    await catch_up_all_nodes(cluster)
+    assert _is_expired_file_redundant(cluster.processes["a"]), "deleted text stays"
+
+
 async def _restore_abandoned_map(cluster, node, first_peer):
     """In the abandoned history, d and e have replaced b and c."""
     images = await _abandon_history(

@@ -629,6 +629,12 @@ def ignore_cold_start(original, self):
     pass
 
 
+@register_mutation(DiskMonitor, "__init__")
+def record_first_start_as_cold(original, self, *arguments):
+    original(self, *arguments)
+    self._must_record_cold_start = True
+
+
 @register_mutation(DiskMonitor, "create_report")
 def omit_cold_start_from_marks(original, self, peer):
     return replace(original(self, peer), cold_start_number=0)
