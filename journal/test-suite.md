@@ -87,4 +87,7 @@ A search for sleeps, short timeouts and asserted homes found nothing more to cha
 | 299 of experts, placement, the client, the load generator and the step loop | 3 | 3 | 2 |
 | 3,605 of the whole suite | 24 | 0 | 16 |
 
+The other 9% then ran with four workers on two CPUs, and **one failed by chance:** an engine test's reference computation delayed the event loop,
+and admission refused its next turns. Engines in `tests/support/engines.py` now ignore the measured compute load. Their 311 tests then passed once, with three workers.
+
 Each ran once, so a failure in one run of ten may remain. `test_quorum.py` still gives its proxy a fixed second to apply a partition.

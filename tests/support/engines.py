@@ -67,6 +67,8 @@ def create_engine_node(transport):
         MODEL.config, MODEL.fingerprint, memory_bytes, disk_bytes, config.data_dir / "kv"
     )
     engine = Engine(config, prepare_engine(MODEL), transport, kv_cache, lambda: None)
+    # A busy machine, or a reference computation on the event loop, would cause refusals.
+    engine._admission._compute_load.forecast_load = lambda _cost_s: 0.0
     return EngineNode(engine, transport, kv_cache)
 
 
