@@ -245,6 +245,22 @@ The profile in `full-size.md` called garbage collection negligible. It was 1% of
 | Frequent small collections | They promote a running turn's objects, so an aborted turn's arrays would wait for a full collection |
 | [No home lookup for a first turn](patches/first-turn-without-lookup.patch) | It saves a twelfth of the turns one round trip to a replica, an estimated 0.1 points of good turns. But each repeated first turn then starts a prefill at a second node |
 
+### Six more runs
+
+The busiest entry node of 171 on a quiet 32-core EPYC older than Zen 5, in three alternating runs of two windows. b23a9e0 has [fewer relayed items](packets.md), and mirrors fewer caches:
+
+| | Loop, cores | Mean save, ms | Each entry process, cores |
+| --- | --- | --- | --- |
+| Aim | 0.3 | 50 | |
+| 0cbcfc0 | 0.31-0.34 | 45-53 | 0.42-0.52 |
+| b23a9e0, two runs | 0.30-0.34 | 46-53 | 0.46-0.50 |
+| One more of its runs, whose vCPUs waited four times as long for the host | 0.33-0.35 | 70-81 | 0.50-0.52 |
+
+**The aim is narrowly missed, and the difference is within the noise.** The timed homes still send every 250 ms, so the entry processes cannot show that change.
+
+None of the six runs stalled, so the cause of the earlier stalls is still unknown. A run keeps 23 cores busy, and even here the homes refused 110-200 turns. With too few CPUs, the setup retries
+its refused turns without a limit, which would look the same. It now fails after 300 s.
+
 ### The first token outside its pass
 
 On 64 virtual machines at 145 per core, a turn that was in time took 169 ms: 140 in the engine, 1 for the lookup at its home, and 27 between the client and the home. That

@@ -69,7 +69,27 @@ At the full 560 dialogues, in one run of 45-60 s per case, whose final check of 
 | 30% of the turns disconnect, and retry from the start after 1 s | New text after 1.02 s at the median, and **1.38 s** at p95 | | 1.3 s |
 
 The probable cause of that miss, not isolated: the entry node recognizes repeated tokens only by a first batch of over 12, and so paces a shorter one. A smaller threshold would also
-flush the draft of a first pass. The home would have to mark a paused reply's tokens. A client that sends `Last-Event-ID` gets no repeated tokens.
+flush the draft of a first pass. A client that sends `Last-Event-ID` gets no repeated tokens.
+
+### With marked tokens, and a buffer of 24
+
+The home now says how many tokens a retry repeats, and the entry node sends those at once. [The larger buffer](packets.md) also leaves more tokens that the client has not read.
+The two were not measured apart. 560 dialogues on six one-core nodes at 50-60% of their CPUs, in one run of 45-85 s per case. Its final check of the histories again timed out.
+
+| Case | Result | Control | Aim |
+| --- | --- | --- | --- |
+| One site's links drop for 0.1 s in every 10 | 96.8% of 218 turns good | 97.2% before, 97.7% after | Within two points |
+| 30% of 392 turns disconnect, and retry from the start after 1 s | New text after 1.02 s at the median, and **1.03 s** at p95 and at most | | 1.3 s |
+
+`python -m benchmarks.reply_breaks --streams N` crashes a node while N other replies run. The longest silence in ms, after 10 and after 600 tokens:
+
+| Killed | 90 streams on six CPUs, once each: the timed reply | The worst other reply | 36 streams on two CPUs, twice each | The worst other reply |
+| --- | --- | --- | --- | --- |
+| The home | 114, 109 | 1,536, 339 | 256-470, 115-158 | 3,672, 1,248 |
+| The entry node | 285, 242 | 948, 322 | 847-1,123, 506-612 | 3,631, 683 |
+| A node that is both | 1,031, 1,724 | 331, 327 | The run timed out | |
+
+So the aim of 2 s holds with a CPU per node. With three nodes per CPU, five replies missed it; why was not traced. Neither run covers a saturated cluster, which does not mirror short caches.
 
 ## What I missed
 

@@ -1,4 +1,4 @@
-"""Measures one real node's event loop among the sites of dunmere.toml. It needs 16 or more CPUs.
+"""Measures one real node's event loop among the sites of dunmere.toml. It keeps 23 CPUs busy.
 
     python -m benchmarks.event_loop [--entry-turns N] [--sites N] [--profile FILE] [--https]
 
@@ -43,7 +43,7 @@ from stickymoe.config.topology import LinkRule, load_topology
 
 TOPOLOGY_FILE = Path(__file__).parents[2] / "scenarios" / "dunmere.toml"
 RAMP_S, LEAD_IN_S = 10, 10
-CREATION_CONCURRENCY = 64
+CREATION_CONCURRENCY, CREATION_TIMEOUT_S = 64, 300
 LOG_SHARD_COUNT = 256
 """A quarter of the default, so that the nodes that share a process catch up quickly."""
 EXPERT_RTT_MS = 25
@@ -136,7 +136,12 @@ async def add_dialogues(populations, options):
         while names:
             await populations[names.pop()].add_dialogue()
 
-    await asyncio.gather(*(add_remaining() for _ in range(CREATION_CONCURRENCY)))
+    try:
+        async with asyncio.timeout(CREATION_TIMEOUT_S):
+            await asyncio.gather(*(add_remaining() for _ in range(CREATION_CONCURRENCY)))
+    except TimeoutError:
+        message = f"dialogues are missing after {CREATION_TIMEOUT_S} s, {len(names)} not even sent"
+        raise TimeoutError(message) from None
 
 
 async def measure_node(configs, shard_map, pid, options):
