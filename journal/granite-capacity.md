@@ -106,7 +106,8 @@ so the target of 95% is probably still missed.
 
 ## Without VNNI
 
-Six more runs of the metro at 0cbcfc0, on two otherwise idle 32-core virtual machines. Both turned out to be Zen 3, which has only AVX2.
+Six more runs of the metro at 0cbcfc0, on two otherwise idle 32-core virtual machines. Both turned out to be Zen 3, which has only AVX2. So was a third, on which I ran nothing,
+and the second round therefore remains unmeasured on Zen 5.
 
 **At 10 per core it is overloaded.** The histories took 353-397 s to load, and 10-22% of the first 23-206 turns were good. My timeout of 480 s again ended all three runs before their
 reports. Two of them had the variants below. Allow 900 s for a run on such a machine.
