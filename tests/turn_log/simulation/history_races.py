@@ -350,17 +350,22 @@ async def erase_deleted_turn_after_rolling_restarts_and_an_expiry(cluster):
     assert _is_expired_file_redundant(cluster.processes["a"]), "deleted text stays"
 
 
-@register_race("record_first_start_as_cold", violation="deleted text", replica_counts=BOTH)
-async def erase_deleted_turn_of_the_first_period(cluster):
+@register_only_copy_race("ignore_cold_start_without_mark")
+async def keep_abandoned_turn_after_a_rollback_to_the_first_images(cluster):
+    """Restore the images that began the timeline, which have no marks, and then the later a."""
     await cluster.save_turn_on(split_members(cluster)[0])
+    await catch_up_all_nodes(cluster)
     images = cluster.take_snapshots("a")
     cluster.network.response_callbacks.clear()
     cluster.checker, cluster.checkers = KeyChecker(KEYS[1], cluster.network), []
-    await cluster.create_proposer().delete()
-    await _end_periods(cluster)
-    cluster.restore_images(images)
+    for node in cluster.nodes:
+        cluster.crash_node(node)
+    await cluster.scheduler.sleep(CALL_TIMEOUT_MS)
+    cluster.restore_images({node: cluster.disk_images[node][1] for node in cluster.nodes})
     await catch_up_all_nodes(cluster)
-    assert _is_expired_file_redundant(cluster.processes["a"]), "deleted text stays"
+    cluster.restore_images(images)
+    await _end_periods(cluster)
+    assert not _is_expired_file_redundant(cluster.processes["a"]), "an only copy is lost"
 
 
 async def _restore_abandoned_map(cluster, node, first_peer):

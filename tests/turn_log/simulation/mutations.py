@@ -630,9 +630,9 @@ def ignore_cold_start(original, self):
 
 
 @register_mutation(DiskMonitor, "__init__")
-def record_first_start_as_cold(original, self, *arguments):
+def ignore_cold_start_without_mark(original, self, *arguments):
     original(self, *arguments)
-    self._must_record_cold_start = True
+    self._has_cold_start = not self.marks.own_mark.start_number and bool(self.marks.complete_shards)
 
 
 @register_mutation(DiskMonitor, "create_report")

@@ -39,8 +39,7 @@ class DiskMonitor:
         self._random_id = incarnation % _FILE_ID_RANGE + 1
         self._first_mark = self.marks.own_mark
         self._was_empty = not (store.digests.shards or self.marks.complete_shards)
-        # A file that begins a timeline is complete before its first mark, and abandons no turn.
-        self._must_record_cold_start = self._first_mark != NO_MARK or not self.marks.complete_shards
+        self._has_cold_start = False
         self._reports: dict[str, MarkReport] = {}
 
     @property
@@ -92,10 +91,10 @@ class DiskMonitor:
     def record_cold_start(self) -> None:
         """The number is above all known ones, and differs from those of an abandoned history."""
         known_number = max(self.marks.cold_start_number, self.store.shard_map.cold_start_number)
-        if self._must_record_cold_start:
+        if not self._has_cold_start:
             minimum_number = known_number + self._random_id % _MAX_STEP + 1
             self.commit_marks(cold_start_number=max(self.start_number or 0, minimum_number))
-            self._must_record_cold_start = False
+            self._has_cold_start = True
 
     def advance_sequence(self) -> None:
         """Without it, two snapshots of one process would look equal."""
