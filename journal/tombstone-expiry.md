@@ -74,3 +74,20 @@ entries could both be decided. Retention therefore deletes such an id like an id
   The replicas that merge it are then stale, and a quorum of them needs `recover`. Nothing is erased.
 - Lists of end users do not expire. A bucket cannot be deleted in place: once its tombstone expires it reads as empty, and hides its descendants from an erasure.
   A trie per month, whose survivors move forward, would work. It costs a quorum read per listed dialogue, and changes cursors, backups and the rebuild. Not built.
+
+## Second review of cold starts
+
+**Verdict: the record of cold starts holds, but an exemption from it lost turns, and was removed.** The exemption let a file that begins a timeline record nothing, so that an old copy from the first period was erased by its age.
+But a rollback to those files looks like the first start. Both histories then had `cold_start_number` 0.
+
+| Case | With the exemption | Without it |
+| --- | --- | --- |
+| Every node returns to its file from before its first mark, and then a later disk returns. Simulated with 3 and 5 replicas; now a race. | The only copy of a saved turn is erased. | Kept. |
+| A quorum returns to those files, and the others to empty disks. Simulated once. | Erased in some schedules with 5 replicas, and in none of 20 with 3. | Kept. |
+| The same rollback after a recovery. Only read: its files begin with the same marks. | As the first case. | Kept. |
+| Every node is wiped, and one old disk returns. Only read. | Kept if the new log has another cluster id or timeline, and otherwise as the first case. | Kept. |
+
+The cost: an old copy from the first period of a timeline keeps deleted text until the operator deletes it, like one from the period of any other cold start.
+`test_old_copy_is_erased_although_the_tombstone_has_expired` required the erasure of such a copy, and now takes its copy one period later.
+
+Comparing the number in the file's marks, instead of its map, would shorten that time. But an abandoned file can learn the current number from a wiped peer before another peer finds it stale. Not built.

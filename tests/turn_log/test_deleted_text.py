@@ -79,11 +79,15 @@ async def test_old_copy_is_erased_although_the_tombstone_has_expired(
     node, peer, _ = replicas = cluster.get_replicas(key)
     view = await peer.append_payloads(key, [text])
     await node.wait_until_stored(key, [text])
+    # A copy from period 0 stays, because its map does not name the cluster's first cold start.
+    while not peer.log.shard_map.period:
+        await advance_period(peer.log._environment, time.time(), lifetime_s=0)
+    await wait_until(lambda: node.log.shard_map.period)
     await node.stop()
     backup = shutil.copytree(node.config.data_dir, tmp_path / "backup")
     await node.start()
     await view.delete()
-    while not peer.log.shard_map.first_period:
+    while peer.log.shard_map.first_period < 2:
         await advance_period(peer.log._environment, time.time(), lifetime_s=0)
     await node.stop()
     if not is_same_directory:
