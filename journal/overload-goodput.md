@@ -109,3 +109,23 @@ A node reports the rate of the turns that enter at it, and its share of all of t
 On 172 nodes at 145 per core, 73.0% become 82.6%. Machines that are 15% faster give 95.5%, with 1.0% refused.
 
 An audit of 43489c1 on `benchmarks/audit/partners.toml`, with 40 clients on two CPUs, had 2,526 turns, nine faults, 263 turns at a mirror and 42 moves, without a violation.
+
+## Measured at the end
+
+**One metro of virtual machines** (bafc70f, one run) was 99.1% good at 145 per core. At 1.5 times the turns, good turns per second were 200 before, 170 in the second minute, and still falling: **85%, not 90%.**
+Slow gaps were 8-13% under the higher limit, and mirrors sent 69 Mbit/s. A short cache has since gone only to a mirror that has room; that change was not measured by itself.
+
+**Twelve one-core nodes** on Zen 5, beside other jobs. No run had a violation.
+
+| `benchmarks.noisy_run`, 115 per core | Good, % | Late; gaps; refused | On time, % |
+| --- | --- | --- | --- |
+| 8a7cc97, [as recorded](noisy-scenario.md) | 52 | 25; 22; 0.4 | |
+| a4affde, seed 1 | 83.3 | 11.8; 3.2; 1.5 | 45 |
+| b23a9e0, seed 2 | 85.7 | 11.5; 2.2; 0.3 | 51 |
+| 0cbcfc0, seed 2, next | 88.4 | 10.1; 1.2; 0.3 | 51 |
+
+The aim of 95% is missed. **These changes may have cost 2-3 points there,** by one pair: stalled nodes no longer have mirrors of their short caches, and a one-core node's copies were cheap. Late first tokens remain the
+main failure, and were not traced. In an earlier reproduction they were mostly [turns that entered at a stalled node](partners.md#what-routing-cannot-do).
+
+`benchmarks.overload` at 130 per core, one run of b23a9e0: during 90 s at 3.75 times the turns, 22.4 per second were good, and 21.4 in the second half, against 13.7 before. `busy` took 16 ms at the median and 54 at p99, and no
+request got 503. The nodes' capacity was not measured, so neither the peak nor the multiple of the capacity is known. The second tenant had 86 good turns of 101; the others had slow gaps.
