@@ -147,5 +147,6 @@ variants and test rigs.
 - [Running load tests on many machines](fleet-tooling.md)
 - [The independent audit](audit.md)
 - [Independent check of 0.2.0](independent-check.md)
+- [Following the manual as a newcomer](manual-check.md)
 - [A fast and deterministic test suite](test-suite.md)
 - [Second reading of the changed fault tests](test-review.md)
