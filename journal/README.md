@@ -11,6 +11,7 @@ variants and test rigs.
 
 - [200,000 dialogues on 172 nodes](172-nodes.md)
 - [The second full-size run](172-nodes-repeat.md)
+- [Why the second full-size run missed its aims](172-nodes-misses.md)
 - [Where the time goes on 43 sites, after the redesign of the serving path](43-sites.md)
 - [Where the time goes: 8a7cc97 on 43 sites](full-size.md)
 - [SLO capacity of two metros on Zen 5 machines](capacity-on-vms.md)
