@@ -238,3 +238,82 @@ A file from before a recovery is never erased by age, and can keep deleted text.
 - A request that takes a stopped one's `Idempotency-Key`. Revocations beside another request still have only tests.
 - Expiry with three replicas, wrong clocks, damaged disks or the OpenAI endpoints, beyond what the `expiry` procedure's clients send. A fault during a backup, a restore, or a change of sites.
 - Recordings 1 to 4 search the files once, 30 s after the load.
+
+# Fourth check: quarantine, retention, and operations under faults
+
+Another model repeated the check on the final source, 20a235c. Before its recordings it wrote none of the code, and since then two lines (7b85026). The promises above still apply. These are new:
+
+| Promise | Check |
+| --- | --- |
+| The new attention kernel changes no reply | The reference of recordings 2 to 6 is that of 0cbcfc0, which has the earlier kernel. One turn with over 10,500 prompt tokens was also recomputed with NumPy |
+| A quarantined file loses deleted text by its age, but keeps turns that a rollback abandoned | `operations.py rollback` and `first_period`, and a reading of the rule |
+| Retention deletes an id without a saved turn, and never early | `operations.py retention` |
+| A backup runs with sites down. Revocation, a model change and an upgrade lose no turn | The other scenarios of `operations.py` |
+
+## Results
+
+**No saved turn was lost, doubled, reordered, wrong or leaked, and no stream missed or repeated text,** in 142,965 attempts, 25,959 saved turns and 68 faults. The violations concern availability.
+
+| Promise | Checks | Violations |
+| --- | ---: | ---: |
+| 1. Saved at a quorum, and never lost | 97,839 | 0, and 23 false reports |
+| 2. Once, in order, and a retry returns the same reply | 471,301 | 0 |
+| 3. Replies equal the reference | 68,632 | 0 |
+| 4. A dialogue resumes on its saved history | 39,657 | 0 |
+| 5. Refusals are explicit, and truncate nothing | 51,080 | 0 |
+| Streams and cancellations | 333,141 | 0 |
+| Tenants, salts, secrets and conversations are isolated | 191,303 | 0 |
+| Deletion, listing and erasure | 59,259 | 0 |
+| Deleted text and KV leave every disk | 11,428 | 0 |
+| Service continues | 36,251 | 23 |
+| A background turn survives one node's fault | 1,545 | 4 |
+| Nodes and responses stay sound | 88,053 | 0 |
+
+Each recording ran once, uses all three APIs, and ends with a kill of the whole cluster. The first ran at 7b85026, and the others at 20a235c, beside the test suite.
+
+| Recording | Attempts | Saved turns | `busy` | Streams open at a fault | `mirror_turns` | `moved_dialogues` | Faults |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| 1, partners | 40,279 | 7,039 | 702 | 792 | 279 | 119 | Starvation, partial and flapping partitions, reset, drain; two sites killed, paused, wiped and on old disks |
+| 2, partners | 24,196 | 4,138 | 482 | 692 | 40 | 152 | The same, and two sites cut off |
+| 3, overload with about 300 clients | 23,580 | 4,149 | 3,056 | 977 | 52 | 67 | Reset, drain, pause, wipe, partial and flapping partitions; two sites killed |
+| 4, skewed | 34,039 | 6,811 | 58 | 64 | 293 | 0 | Kill, SIGTERM, pause, an entry process killed, one-way partition, `recover`, a restart during an outage; two sites on copied disks |
+| 5, long contexts, three replicas, standby copies | 4,807 | 693 | 1 | 70 | 0 | 0 | Kill, drain, pause, partial partition, wipe |
+| 6, partners, light load | 16,064 | 3,129 | 6 | 183 | 99 | 2 | Starvation, pause, kill, partial partition, reset, drain; two sites killed |
+
+The checker detected all 34 planted violations: 33 in recording 3, and in recording 2 the one for which recording 3 had no suitable request.
+
+| Procedure or scenario, at 20a235c | Turns | Result |
+| --- | ---: | --- |
+| `healing`: two of seven sites lost, healed, and two more lost | 1,077 | 0 violations. 11 attempts failed, which its crashes allow |
+| `backup`, `site`, `node`, `expiry` | 357, 2,416, 2,210, 884 | 0 violations, and no failed attempt |
+| `expiry.py`: two sites miss 72 deletions and their expiry | 216 | 0 violations |
+| `rollback` | 1,240 | An old copy lost its deleted text. After a rollback of all nodes, a newer copy kept its turns through an expiry. `recover` refused to choose, and `--accept-data-loss` brought them back |
+| `first_period` | 956 | **Both copies from the first period kept deleted text,** which is the documented limit. `status` named them |
+| `retention`, while two sites restart | 38 | Of 28 unsaved ids, the 16 that were retried within the period worked, and 11 of the later 12 were deleted |
+| `backup`: two sites killed during it, and a node during the restore | 942 | Both commands succeeded. The 545 restored turns include all that preceded the backup |
+| `revocation` | 746 | A process with the revoked certificate ran, and got no turn |
+| `model_change` | 276 | 104 turns of the earlier model are unchanged, and all equal the reference |
+| `upgrade`, after a kill of 8a7cc97 under load | 288 | Its 220 turns are unchanged, and its clients continued |
+
+| Finding | Seen | State |
+| --- | --- | --- |
+| A replica could begin to vote without a quorum of voters and record no cold start, if its peers already had its mark. An abandoned turn's only copy was then erased by its age. | Found by reading. A simulated race failed with all 10 seeds, for three and for five replicas | Fixed in 7b85026 |
+| Since fdf91e0, an old copy from a cluster's first period keeps deleted text. | A test of the suite failed | A documented limit. This reader's fix, e28837d, judged a rollback to files without marks too rare to matter. [A second reader](tombstone-expiry.md) showed the loss, and 51ddcb7 reverted it |
+| When two sites return to a busy cluster, turns at other nodes get 503, "an expert has no reachable replica", for up to 7 s. From the code: a home is alive before its engine has started, and the entry node replaces it only if another node admits turns. | 21 counted in recordings 1 and 2. The check ignores those during a fault's first 10 s, and there were about 200 in all | Open, and a known issue. It may be the first check's uninvestigated 503 |
+| Two requests took 197 and 201 s, where the audit allows 180. Each met about ten consecutive faults in an overloaded cluster, and then completed correctly. One resumed stream waited 50 s for three characters. | Recording 2 | Open. Whether the smaller share of retries (4131f6c) contributed was not measured |
+| A background turn failed during a partial partition, so that its follower got 404. At that time, homes refused background turns for lack of KV memory. | Four times in recording 3. The two with a `PUT` completed when it was repeated | Open. Under overload, such a turn may not survive the loss of its home |
+
+The checker or its scenarios were wrong three times:
+
+- The search of files missed 23 live messages in recording 5. It cannot inflate a turn that spans two pages. All 21 that were traced compress to about 4 KiB or more, and were read after the kill of the cluster. So it would miss such deleted text too.
+- `rollback` first expected `recover` to succeed without a flag.
+- `model_change` first gave the reference the wrong model.
+
+## Not covered
+
+- Latency and capacity, real checkpoints, tools, HTTPS, and contexts over 16,384 tokens.
+- No counter shows that a stream was paced, that its jitter buffer was full, that a retry had repeated tokens, or that a home lookup fell back. The recordings show only that the text was right. `Timeouts` ran with its defaults.
+- `operations.py` has eight clients, which use only unstreamed turns of the dialogue API, and retry every 503.
+- Upgrades from 4ef07f7 and 5d0fafb, and the release fixtures: only the suite runs them. Faults during a change of sites, a model change or an upgrade.
+- A rollback of only some shards on real nodes, which is the case of 7b85026. Power loss, full or damaged disks, and wrong clocks.
+- The five procedures of `benchmarks.audit` use their author's checker.

@@ -150,3 +150,22 @@ A model that wrote neither change read `test_shared_keys.py` and `test_broken_st
 | `test_no_text_is_missing_repeated_or_wrong` | A follower resumed after a token count | After the count and the request's tag | As strict: the seeds, the fault and the assertions are unchanged, and a `turn_conflict` would fail it. It computes the id, so only `test_turn_control.py` checks the one that a node sends |
 
 Run here once, with a log whose `append` ignores revocations: the first two tests fail, so they reach the rule that they name.
+
+# Second reading from 0cbcfc0 to 20a235c
+
+A model that wrote none of these changes read them. The verdicts are model-labelled. No test in `tests/faults/` or `tests/upgrade/` changed, and `benchmarks/audit` changed one import.
+**One fault test is narrower, because its promise is. One test of admission is weaker.** No other limit, timeout or seed was relaxed.
+
+| Change | Verdict |
+| --- | --- |
+| `test_old_copy_is_erased_although_the_tombstone_has_expired` (e700cd6) | **Narrower.** The copy is now taken after the first period. The test had failed since fdf91e0, and a fix that passed it [was unsafe](tombstone-expiry.md). A copy from the first period keeps deleted text, as the documents now say. No test in the suite shows that `status` names that file; the independent check does. |
+| `test_first_attempts_that_fill_the_node_do_not_starve_retries` (4131f6c) | **Weaker.** It required the order of refusal. Now the third retry may precede the second within one step of 0.25 s. It still fails if one starves. |
+| 64 log shards instead of 1,024 in seven files (115e7cf) | As strict. Only `test_watches.py` and `test_peer_errors.py` restart nodes or move shards, and they wait for the end of that. Keys of one shard stay in one, since 64 shards merge whole ones. Run here once with 1,024: all 44 tests pass. |
+| Patched constants became fields of `Timeouts` (1fb5321) | As strict. All 44 defaults equal the earlier constants, and every test sets its earlier value. A search of the syntax trees found no test that sets a field but builds its cluster without the object. |
+| The same, where a field now reaches more modules than the patch did: `test_slow_turns.py`, `test_keep_alive.py`, `test_contended_append.py` | As strict. The home's keep-alives could have hidden a missing one of the OpenAI writer. Run here once with that writer's timer off: the four cases of `test_slow_retry_is_kept_alive_and_saved_where_its_headers_say` fail. The other two files were only read. |
+| `test_retention.py`, `test_replica_worker.py` | As strict. The clock's offset is now the node's, with the same values. 115e7cf restored the stall timeout that `monkeypatch.undo()` had reset. |
+| `tests/support/dialogue_cluster.py` | As strict. It starts the services with the node's own code. An error of a background task still fails the test, but a return without one no longer does. |
+| Engine tests forecast no compute load (34c9b80) | Their faults and assertions are unchanged. They no longer notice a wrong refusal for compute, which `tests/capacity` covers with injected samples. |
+| `test_turns_follow_the_faster_node_and_rebuild_nothing`, in two files | The same assertions, with `MAX_REBUILD_TOKENS` lowered, because a busy node no longer mirrors short caches. That rule has its own test. |
+| Three workers per four cores instead of two, and split files | No test changed. The machine is busier. |
+| The simulation, `test_quarantine_age.py`, `test_expiry.py`, `test_mirrors.py`, `test_rejoin.py`, `test_reply_stream.py`, `test_paused_replies.py`, `test_transport.py`, `test_framing.py` | Otherwise additions. The reader wrote the race of 7b85026. |
