@@ -15,3 +15,8 @@ and for the mutual catch-up, within the usual 10 s. SIGTERM ends that wait.
 
 **Test.** `tests/cluster/test_first_start.py`, and
 `tests/turn_log/test_bootstrap.py::test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up`.
+
+**A second cause.** The wait treated every failed `GetProgress` as an unreachable peer. But a peer refuses that request
+until it has committed the first map and compared its marks. Under load, one peer caught up 46 ms after the last node's start.
+A node that started without a map now repeats a refused request within `sync_start_s`, and skips only a peer that does not respond.
+`test_last_node_waits_for_a_peer_that_has_not_committed_the_first_map` delays one peer's commit.

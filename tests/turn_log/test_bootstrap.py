@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 
+from stickymoe.turn_log.core.recovery.messages import Commit
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_node_configs, create_topology
@@ -57,6 +58,43 @@ async def test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up(
 
         assert [node.log.catching_up_shards for node in cluster.nodes] == [0, 0, 0]
         await task
+    finally:
+        await cluster.stop()
+
+
+@pytest.mark.parametrize("is_frozen_before_wait", [False, True])
+async def test_last_node_waits_for_a_peer_that_has_not_committed_the_first_map(
+    tmp_path, monkeypatch, timeouts, is_frozen_before_wait
+):
+    """The frozen peer refuses `GetProgress`, which must not count as being unreachable."""
+    timeouts.log.sync_start_s, timeouts.log.call_s = 3600, WAIT_TIMEOUT_S
+    monkeypatch.setattr("stickymoe.turn_log.recovery_service.COMMIT_POLL_INTERVAL_S", 3600)
+    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)), timeouts)
+    first, second, last = cluster.nodes
+    may_commit = asyncio.Event()
+    try:
+        for node in cluster.nodes:
+            await node.start(is_joining=True)
+        call = first.log.recovery.call
+
+        async def call_with_delayed_commit(name, request):
+            if name == second.name and isinstance(request, Commit):
+                await may_commit.wait()
+            return await call(name, request)
+
+        monkeypatch.setattr(first.log.recovery, "call", call_with_delayed_commit)
+        creation = asyncio.create_task(first.log.recovery.create_first_timeline())
+        if is_frozen_before_wait:
+            await wait_until(lambda: last.log.shard_map.shards, WAIT_TIMEOUT_S)
+        first_syncs = asyncio.create_task(last.log.wait_for_first_syncs())
+        await wait_until(lambda: last.log.shard_map.shards, WAIT_TIMEOUT_S)
+        await asyncio.wait([first_syncs], timeout=1)
+        assert not first_syncs.done()
+
+        may_commit.set()
+        await asyncio.wait_for(first_syncs, WAIT_TIMEOUT_S)
+        assert [node.log.catching_up_shards for node in cluster.nodes] == [0, 0, 0]
+        await creation
     finally:
         await cluster.stop()
 

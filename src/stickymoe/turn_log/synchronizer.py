@@ -10,9 +10,10 @@ from dataclasses import dataclass, field
 
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
+from stickymoe.transport.rpc.methods import PeerUnavailableError
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.mark_exchange import survey_nodes
-from stickymoe.turn_log.core.messages import GetProgress
+from stickymoe.turn_log.core.messages import GetProgress, Progress
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.job_pacer import JobPacer
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -71,12 +72,16 @@ class Synchronizer:
         Catch-up that takes longer than `sync_start_s` continues in the background.
         """
         deadline_s = asyncio.get_running_loop().time() + self._timeouts.sync_start_s
+        first_status = self._worker.status
         with suppress(UnavailableError):
             await self._survey_nodes()
         if not self._worker.status.peers:
             with suppress(TimeoutError):  # These passes also copy the shards of the fetched map.
                 await asyncio.wait_for(self._fetch_shard_map(), self._timeouts.sync_start_s)
-        self._has_started_without_map = not self._worker.status.shard_map.shards
+        # The commit of a new cluster's map restarts the replica, and may precede this line.
+        is_restarted = self._worker.status.incarnation != first_status.incarnation
+        status = first_status if is_restarted else self._worker.status
+        self._has_started_without_map = not status.shard_map.shards
         self._worker.on_status_change = self._handle_status_change
         self._request_all_syncs()
         self._environment.tasks.spawn_essential_task(self._repair_periodically())
@@ -88,13 +93,29 @@ class Synchronizer:
         """Complete a `start` that had no shard map. A new cluster gets one once all nodes run."""
         if not self._has_started_without_map:
             return
-        requests = dict.fromkeys(self._list_other_nodes(), GetProgress())
         with suppress(TimeoutError):
             async with asyncio.timeout(self._timeouts.sync_start_s):
-                responses = await self._environment.broadcast(requests, lambda _: False)
-                while len(responses) == len(requests) and not self._worker.status.shard_map.shards:
-                    await asyncio.sleep(FIRST_RETRY_DELAY_S)
+                if all(await asyncio.gather(*map(self._is_reachable, self._list_other_nodes()))):
+                    while not self._worker.status.shard_map.shards:
+                        await asyncio.sleep(FIRST_RETRY_DELAY_S)
                 await self._wait_for_peer_syncs()
+
+    async def _is_reachable(self, node: str) -> bool:
+        try:
+            await self._environment.call(node, GetProgress())
+        except UnavailableError as error:
+            return not isinstance(error, PeerUnavailableError)
+        return True
+
+    async def _fetch_progress(self, node: str) -> Progress:
+        """A new cluster's replica refuses until it has committed the map and compared its marks."""
+        while True:
+            try:
+                return await self._environment.call(node, GetProgress())
+            except UnavailableError as error:
+                if isinstance(error, PeerUnavailableError) or not self._has_started_without_map:
+                    raise
+            await asyncio.sleep(FIRST_RETRY_DELAY_S)
 
     async def _wait_for_peer_syncs(self) -> None:
         peers = self._worker.status.peers
@@ -163,15 +184,13 @@ class Synchronizer:
 
         async def wait_for_node(node: str) -> None:
             with suppress(UnavailableError):
-                while nodes.intersection(
-                    (await self._environment.call(node, GetProgress())).missing_sources
-                ):
+                while nodes.intersection((await self._fetch_progress(node)).missing_sources):
                     await asyncio.sleep(FIRST_RETRY_DELAY_S)
 
         await asyncio.gather(*map(wait_for_node, nodes))
 
     async def _needs_source(self, node: str, source: str) -> bool:
-        return source in (await self._environment.call(node, GetProgress())).unblocked_sources
+        return source in (await self._fetch_progress(node)).unblocked_sources
 
     async def _run_passes(self, peer: str) -> None:
         sync, delay_s = self._pending[peer], FIRST_RETRY_DELAY_S
