@@ -169,3 +169,8 @@ A model that wrote none of these changes read them. The verdicts are model-label
 | `test_turns_follow_the_faster_node_and_rebuild_nothing`, in two files | The same assertions, with `MAX_REBUILD_TOKENS` lowered, because a busy node no longer mirrors short caches. That rule has its own test. |
 | Three workers per four cores instead of two, and split files | No test changed. The machine is busier. |
 | The simulation, `test_quarantine_age.py`, `test_expiry.py`, `test_mirrors.py`, `test_rejoin.py`, `test_reply_stream.py`, `test_paused_replies.py`, `test_transport.py`, `test_framing.py` | Otherwise additions. The reader wrote the race of 7b85026. |
+
+## The mirror's crash test
+
+4ce5631 was read by someone who did not write it. The test now waits for every block, and requires every prompt token to be cached, which is stricter. Its cache is over 10,000 tokens, so no test with real
+processes covers a short mirror any more. It compares with the `fast` reference instead of NumPy's, and so relies on the tests that compare those two.
