@@ -74,10 +74,25 @@ The limit of a pass is counted as in the first run.
 
 **Overload** was 1.5 times the turn rate of the same 200,000 dialogues, so it added no KV. The second minute kept 67% of the good turns per second. No turn got `unavailable`.
 
+## The control: 75.3% against 93.9% on the same machines
+
+A fourth set of 20 servers ran 0cbcfc0 and then b23a9e0, once each, with the rehearsal's load and seed: 145 per core from templates, a lead-in of 100 s and 200 s with the burst. It cost 45 core-hours, and was not audited.
+
+| | 0cbcfc0 | b23a9e0 | Set 3, for comparison |
+| --- | --- | --- | --- |
+| Steal, % of a machine: half / 90% / last | 1 / 9 / 26 | 2 / 15 / 37 | 1 / 2 / 24 |
+| **Good turns**; on time | **75.3%**; 25% | **93.9%**; 58% | 99.1%; 93% |
+| First failure: late; gaps or stalls; refused or held up, % | 2.7; 2.9; 19.2 | 4.0; 0.8; 1.3 | 0.9; 0.0; 0.0 |
+| First token, ms: half / 90% / 99% | 173 / 240 / 415 | 169 / 237 / 541 | 148 / 189 / 290 |
+| Pass; of that real path, ms | 215; 40 | 197; 36 | 162; 20 |
+| CPU ms per token; mirrors, Mbit/s | 1.37; 62 | 1.28; 31 | Not read; 33 |
+
+So the code gains about 19 points, although its window had more steal. The slowest first tokens became later, since turns are now admitted that were refused. **The machines decide another five points:** set 3 was an unusually quiet one.
+
 ## Wrong guesses
 
 - **The first run's "15% short of capacity" was partly our own admission limit.** Nodes refused at a pass of 209 ms, with two vCPUs idle. Of 36 variants of the step loop and its traffic, none gained over 6%.
-- **One metro does not predict the full size,** although passes stay within a metro. It was 99.1% good where the whole was 90.9%. It has no busy entry site, and its real path was half as long.
+- **One metro does not predict the full size,** although passes stay within a metro. It was 93.9% and 99.1% good where the whole was 90.9%. It has no busy entry site.
 - **The first run's packet rates were a fault of the sampler,** which mixed two interfaces. The median was about 11,300 a second, not 14,400.
 - Two gains have a price. Fewer mirrors mean more rebuilds after a site's loss, and the higher admission limit keeps fewer good turns in an overload. Both were simulated as smaller than they were.
 
