@@ -63,3 +63,8 @@ A prompt that is stored once needs a reference count across shards. Every save w
 would become a distributed transaction, and a lost decrement would leave erased text on disk. A copy per shard avoids that, but a reply
 would depend on two slots, and backups, repairs and rebalancing would have to move them together. The gain is about 4 KB per turn and replica
 for 2,000 tokens of English, against 49 MB of spilled KV per conversation. Not built.
+
+## A file deleted under its load
+
+The random test failed once in a full run, and once in 214 repeats. A lease cut its cache to a length inside the prefix file while that cache's write was running. The write then had nothing to save,
+and its end deleted the file from which the lease was about to load. The load failed, so no wrong KV was used. The deletion now waits for the lease's release.

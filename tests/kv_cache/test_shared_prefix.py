@@ -5,7 +5,11 @@ import random
 import numpy as np
 import pytest
 
-from stickymoe.kv_cache.entry import count_blocks
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.disk_planner import DiskPlanner
+from stickymoe.kv_cache.entry import CacheEntry, PrefixFile, SpillFile, count_blocks
+from stickymoe.kv_cache.index import CacheIndex, SpillWrite
+from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.shared_prefix import hash_prefix
 from tests.support import kv_caches
 from tests.support.kv_caches import (
@@ -185,6 +189,29 @@ async def copy_cache(manager, key, target_key):
         blocks = await manager.read_blocks(entry, indices, range(len(manager.pool)))
         if entry.token_ids is token_ids:
             await manager.append_blocks(target_key, token_ids, blocks, is_standby=True)
+
+
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_a_write_that_is_cut_into_the_prefix_keeps_the_file_for_a_load(is_loaded):
+    deleted_files = []
+    index = CacheIndex(8, lambda _token_count: 1.0, deleted_files.append)
+    leases, planner = LeaseManager(index), DiskPlanner(index, 100, lambda count: count)
+    prefix = PrefixFile(SpillFile("prefix", 2, 2 * BLOCK_SIZE))
+    file = SpillFile("own", 1, 3 * BLOCK_SIZE, prefix=prefix)
+    entry = CacheEntry("a", SYSTEM_IDS[: 3 * BLOCK_SIZE], file=file)
+    index.add_recovered_entry(entry)
+    write = index.write = SpillWrite(entry, file, 3, [], np.array([4 * BLOCK_SIZE]), [])
+
+    lease = leases.acquire("a", SYSTEM_IDS[:101], 101, 0.0)
+    planner.finish_write(write)
+    assert write.is_empty and lease.needs_load
+    assert entry.file is file and not deleted_files
+
+    if is_loaded:
+        leases.finish_load(lease, is_intact=True)
+    leases.release(lease, SYSTEM_IDS[:100], 0.0)
+    assert deleted_files == [file, prefix.file] and index.disk_used_bytes == 0
+    assert ("a" in index.entries) == is_loaded
 
 
 async def run_random_turns(manager, rng, histories):

@@ -145,7 +145,10 @@ class DiskPlanner:
         index.write = None
         if write.entry.file is not write.file:
             return
-        if write.is_empty:
+        lease = index.leases.get(write.entry.key)
+        if write.is_empty and lease and lease.needs_load:
+            lease.is_file_obsolete = True
+        elif write.is_empty:
             index.remove_file(write.entry)
         else:
             block_count = count_blocks(write.token_count) - write.file.first_own_block

@@ -157,6 +157,8 @@ class CacheLease:
     num_cached_tokens: int
     prefix: SharedPrefix = NO_PREFIX
     is_dropped: bool = False
+    is_file_obsolete: bool = False
+    """The file is kept only for this lease's load, and is deleted at the release."""
     load_times_ns: tuple[int, int] = (0, 0)
     """From the start of an intact load to its first and its last layer."""
 

@@ -95,6 +95,8 @@ class LeaseManager:
         entry, allocator = lease.entry, index.allocator
         del index.leases[entry.key]
         allocator.unpin_blocks(lease.block_table)
+        if lease.is_file_obsolete:
+            index.remove_file(entry)
         if not lease.needs_load:
             entry.truncate_tokens(len(computed_token_ids))
             index.limit_write(entry, round_down_to_block(len(computed_token_ids)))
