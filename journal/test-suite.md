@@ -91,3 +91,14 @@ The other 9% then ran with four workers on two CPUs, and **one failed by chance:
 and admission refused its next turns. Engines in `tests/support/engines.py` now ignore the measured compute load. Their 311 tests then passed once, with three workers.
 
 Each ran once, so a failure in one run of ten may remain. `test_quorum.py` still gives its proxy a fixed second to apply a partition.
+
+## Five runs in a row: not reached
+
+Four of the next five full runs each failed one test. They took 409-572 s with the linters; two ran beside a fault audit, and two beside 16 busy loops.
+
+| Test | Cause | State |
+| --- | --- | --- |
+| A home's crash with a mirror | A busy node mirrors no short cache | The test uses a long one |
+| A crash right after the first start | The last node did not wait for a peer that had yet to commit the map | Fixed |
+| Random interleavings of shared prefixes | [A file deleted under its load](shared-prefixes.md#a-file-deleted-under-its-load) | Fixed |
+| `test_caches_are_purged_wherever_they_were_left` | Not traced. The deleting node is killed right after its response, while the standby node is down. Two of three replicas may then be down before the third learns the result | Open |
