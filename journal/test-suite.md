@@ -101,4 +101,4 @@ Four of the next five full runs each failed one test. They took 409-572 s with t
 | A home's crash with a mirror | A busy node mirrors no short cache | The test uses a long one |
 | A crash right after the first start | The last node did not wait for a peer that had yet to commit the map | Fixed |
 | Random interleavings of shared prefixes | [A file deleted under its load](shared-prefixes.md#a-file-deleted-under-its-load) | Fixed |
-| `test_caches_are_purged_wherever_they_were_left` | Not traced. The deleting node is killed right after its response, while the standby node is down. Two of three replicas may then be down before the third learns the result | Open |
+| `test_caches_are_purged_wherever_they_were_left` | It failed in 2 of 41 repeats too. I suspected a missed purge, but the home's files were gone. The test killed the standby node in mid-copy, when its file had no token ids to find | The test waits for the whole copy |

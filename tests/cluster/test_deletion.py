@@ -40,9 +40,9 @@ def read_spill_files(cluster, site):
             yield path.read_bytes()
 
 
-def find_holders(cluster, dialogue_id):
+def find_holders(cluster, dialogue_id, token_count=24):
     """Return the sites whose spill files have the first token ids of the dialogue's message."""
-    pattern = np.array(list(create_message(dialogue_id, 24).encode()), np.int32).tobytes()
+    pattern = np.array(list(create_message(dialogue_id, token_count).encode()), np.int32).tobytes()
     return {
         site
         for site in cluster.sites
@@ -117,7 +117,11 @@ async def test_caches_are_purged_wherever_they_were_left(tmp_path):
         # By its hash, the standby node of "long" is not the drained edge-1.
         async with cluster.connect("edge-1") as client:
             home = (await create_dialogue(client, "long", MAX_REBUILD_TOKENS)).home
-            (standby,) = await wait_for_holders(cluster, "long", 2) - {home}
+            # A growing copy overwrites its token ids, so only a complete one is sure to have them.
+            await wait_until(
+                lambda: len(find_holders(cluster, "long", MAX_REBUILD_TOKENS)) == 2, PURGE_TIMEOUT_S
+            )
+            (standby,) = find_holders(cluster, "long") - {home}
             cluster.kill(standby)
             await client.delete_dialogue("long")
         cluster.kill("edge-1")
